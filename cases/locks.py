@@ -1055,6 +1055,7 @@ def job_that_locks_each_file_it_makes_fills_its_mounts_memory(cluster, a, b):
 
 @case("C112")
 @by_hand
+@starves_the_machine
 @on(lambda _: ["--standbys", 0])
 def held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection(cluster, a, b):
     """Programs of one confined credential set attributes of a file, which a link to a rank with a stalled journal has locked. Their connections are reset

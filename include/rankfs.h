@@ -4,7 +4,9 @@
  * negated error number, such as -ENOENT, on failure. No umask is applied. Any thread may use a client.
  * Calls wait through a takeover and take effect exactly once. A client does not survive fork(): in the
  * child its calls fail with -ENOTCONN, and the child may connect for itself.
- * The library's threads take no signals. A thread that is cancelled in a call finishes that call first.
+ * The library's threads take no signals. A thread that is cancelled in a call finishes that call first. So does
+ * one that gets a signal with a handler, unless it waits in rankfs_flock. Other signals act within 50 ms.
+ * A handler may call the library, unless it has interrupted the program's own malloc.
  *
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client dies or is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
@@ -95,7 +97,7 @@ int64_t rankfs_lseek(struct rankfs *fs, int fd, int64_t offset, int whence);
 int rankfs_fstat(struct rankfs *fs, int fd, struct stat *out);
 int rankfs_ftruncate(struct rankfs *fs, int fd, int64_t size);
 int rankfs_fsync(struct rankfs *fs, int fd);
-/* An unlock first commits all that this connection has written. */
+/* An unlock first commits all that this connection has written. A wait gives -EINTR after a handler that lacks SA_RESTART. */
 int rankfs_flock(struct rankfs *fs, int fd, int operation);
 
 int rankfs_opendir(struct rankfs *fs, const char *path, struct rankfs_dir **dir);

@@ -9,6 +9,7 @@ State: mended
 **Cause.** tokio refuses to block a thread that it has blocked already.
 
 **Mend.** Such a call runs on a thread of its own, as one from an exit handler does. Since C1905 a handler can interrupt a call only between its steps. The library's calls still allocate, so they are no safer than `fflush` in a handler that has interrupted `malloc`.
+That was not enough, and [C2201](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md) has replaced it.
 
 **Cost.** A thread for each such call.
 

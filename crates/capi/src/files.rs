@@ -1,7 +1,11 @@
 //! Open files, by descriptor.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
+use futures::FutureExt;
 use rankfs_client::{
     MAX_SYMLINKS_FOLLOWED, Paths,
     file::{Access, File, Files, Region},
@@ -18,8 +22,10 @@ use crate::{
     attributes::{fill_stat, permissions, shown, truncation},
     client::{Fs, connected, paths, serving},
     count,
+    interruptions::without_cancellation,
     pointers::{Input, Out, Output, Text},
     status,
+    threads::run_beside_handlers,
 };
 
 const BAD_DESCRIPTOR: Failure = Failure(libc::EBADF);
@@ -264,16 +270,24 @@ extern "C" fn rankfs_fsync(fs: Fs, fd: i32) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_flock(fs: Fs, fd: i32, operation: i32) -> i32 {
-    status(async {
-        let mode = match operation & !libc::LOCK_NB {
-            libc::LOCK_SH => LockMode::Shared,
-            libc::LOCK_EX => LockMode::Exclusive,
-            libc::LOCK_UN => LockMode::Unlock,
-            _ => return Err(Errno::Invalid.into()),
-        };
-        let (open, pid) = (opened(fs, fd)?, std::process::id());
-        let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid, first: 0, last: u64::MAX };
-        let waits = operation & libc::LOCK_NB == 0;
-        Ok(if waits { open.file.lock(lock, || false).await } else { open.file.try_lock(lock).await }?)
-    })
+    let begin = |is_interrupted| flock(opened(fs, fd), operation, is_interrupted).boxed();
+    without_cancellation(|| run_beside_handlers(begin)).map_or_else(|Failure(errno)| -errno, |()| 0)
+}
+
+async fn flock(open: Result<Arc<Open>>, operation: i32, is_interrupted: Arc<AtomicBool>) -> Result<()> {
+    let mode = match operation & !libc::LOCK_NB {
+        libc::LOCK_SH => LockMode::Shared,
+        libc::LOCK_EX => LockMode::Exclusive,
+        libc::LOCK_UN => LockMode::Unlock,
+        _ => return Err(Errno::Invalid.into()),
+    };
+    let (open, pid) = (open?, std::process::id());
+    let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid, first: 0, last: u64::MAX };
+    if operation & libc::LOCK_NB != 0 {
+        return Ok(open.file.try_lock(lock).await?);
+    }
+    match open.file.lock(lock, || is_interrupted.load(Relaxed)).await {
+        Err(Errno::Again) if is_interrupted.load(Relaxed) => Err(Failure(libc::EINTR)),
+        locked => Ok(locked?),
+    }
 }

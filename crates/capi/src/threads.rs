@@ -6,18 +6,21 @@ use std::{
     future::poll_fn,
     io,
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, available_parallelism},
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use rankfs_client::Client;
 use rankfs_net::{PerProcess, Spinner, Threads, room};
 use rankfs_proto::probe::Breach;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 
-use crate::interruptions::without_signals;
+use crate::interruptions::{Deferral, without_signals};
 
 const CORES_PER_READER: usize = 4;
 const MAX_READERS: usize = 8;
@@ -25,6 +28,8 @@ const MAX_READERS: usize = 8;
 const DESCRIPTORS_PER_THREAD: usize = 5;
 /// Enough for a rank nearby to answer.
 const LONGEST_SPIN: Duration = Duration::from_micros(150);
+/// A call that ends within this need not find out which signals it may let through.
+const LONGEST_DEFERRAL: Duration = Duration::from_millis(50);
 
 static READERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(readers()));
 /// For timers and for transfers of contents.
@@ -54,14 +59,37 @@ fn readers() -> usize {
 }
 
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
+    let deferral = Deferral::begin();
     // Exit handlers and static destructors run when the thread's own variables are gone.
-    // A signal's handler runs when a call that it has interrupted may be using them.
     if !Handle::try_current().is_err_and(|error| error.is_missing_context()) {
         let call = SendCall(call);
-        return thread::scope(|scope| without_signals(|| scope.spawn(|| call.run())).join())
-            .expect("a call does not panic");
+        let joined = thread::scope(|scope| {
+            let thread = scope.spawn(|| call.run());
+            deferral.with_default_actions(|| thread.join())
+        });
+        return joined.expect("a call does not panic");
     }
-    run_here(call)
+    run_here(call, &deferral)
+}
+
+/// For a wait that may have no end, during which handlers must run. If it lasts, it goes on as a task of the library's
+/// threads, so that its caller holds nothing that a handler's call could need. It is told when a signal interrupts it.
+pub fn run_beside_handlers<T: Send + 'static>(
+    begin: impl FnOnce(Arc<AtomicBool>) -> BoxFuture<'static, T>,
+) -> T {
+    let deferral = Deferral::begin();
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    let mut call = begin(is_interrupted.clone());
+    if let Ok(outcome) = run(async { timeout(LONGEST_DEFERRAL, &mut call).await }) {
+        return outcome;
+    }
+    let mut task = BACKGROUND.get().spawn(call);
+    loop {
+        is_interrupted.fetch_or(deferral.deliver(), Relaxed);
+        if let Ok(outcome) = run(async { timeout(LONGEST_DEFERRAL, &mut task).await }) {
+            return outcome.expect("a call does not panic");
+        }
+    }
 }
 
 struct SendCall<F>(F);
@@ -71,20 +99,25 @@ unsafe impl<F> Send for SendCall<F> {}
 
 impl<F: Future> SendCall<F> {
     fn run(self) -> F::Output {
-        run_here(self.0)
+        run_here(self.0, &Deferral::begin())
     }
 }
 
-fn run_here<T>(call: impl Future<Output = T>) -> T {
+fn run_here<T>(call: impl Future<Output = T>, deferral: &Deferral) -> T {
     let background = BACKGROUND.get();
     if !IS_PREPARED.replace(true) {
         make_thread_variables(background);
     }
     let (_context, mut call) = (background.enter(), pin!(call));
-    // Any step may start a thread. Between steps, the caller takes signals as usual.
-    let mut call = poll_fn(|cx| without_signals(|| call.as_mut().poll(cx)));
-    let mut look = || (&mut call).now_or_never();
-    look().or_else(|| REPLIES.with(|replies| replies.spin(look))).unwrap_or_else(|| background.block_on(call))
+    let mut look = || call.as_mut().now_or_never();
+    let quick = look().or_else(|| REPLIES.with(|replies| replies.spin(look)));
+    quick.or_else(|| background.block_on(timeout(LONGEST_DEFERRAL, call.as_mut())).ok()).unwrap_or_else(
+        || {
+            // Any step may start a thread.
+            let steps = poll_fn(|cx| without_signals(|| call.as_mut().poll(cx)));
+            deferral.with_default_actions(|| background.block_on(steps))
+        },
+    )
 }
 
 /// A thread's variables go in the reverse order of their first use. If ours are made together, no destructor of the

@@ -1,0 +1,15 @@
+# C2203. No signal ends the C library's wait for a lock
+
+State: mended
+
+**Found by.** A tester of the clients, which is a model, on real processes.
+
+**How it showed.** `alarm(1)` before `rankfs_flock`, with a handler that lacks `SA_RESTART`, is the usual limit on a wait. The call waited on. The header says that it is like flock(2), which gives EINTR.
+
+**Cause.** The library never gave a wait up.
+
+**Mend.** The waiting thread sees each signal before it takes it ([C2201](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md)). If its handler lacks `SA_RESTART`, the wait is withdrawn as a mount's is, and gives EINTR.
+
+**Cost.** A program with such a handler must expect EINTR, as from flock(2). The changelog says so.
+
+**Test.** `a_signal_ends_the_librarys_wait_for_a_lock_unless_it_restarts_calls`, which failed before.
