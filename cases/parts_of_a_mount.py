@@ -82,9 +82,10 @@ def a_direct_sendfile_under_a_lock_works_when_the_top_is_read_only(cluster, a, b
     return said == "ok", f"it gave: {said}"
 
 
-def read_beside_a_moved_job(cluster, a, b, new_parent):
+def read_beside_a_moved_job(cluster, a, b, new_parent, meanwhile=lambda: None):
     """Only a bind of `t` is left. Returns what a job then finds in its new parent, and in its own directory."""
     bind = bind_a_part(cluster, a, "umount", "--lazy")
+    meanwhile()
     (b / "t/old/job").mkdir(parents=True), (b / new_parent).mkdir()
     for directory in "t/old", "t/old/job", new_parent:
         (b / directory / "name").write_text(directory)
@@ -98,6 +99,26 @@ def read_beside_a_moved_job(cluster, a, b, new_parent):
 @case("C2054")
 def dot_dot_follows_a_move_when_only_a_bind_is_left(cluster, a, b):
     return (seen := read_beside_a_moved_job(cluster, a, b, "t/new")) == ["t/new", "t/old/job"], seen
+
+
+@case("C2054")
+def dot_dot_follows_a_move_in_a_bind_when_the_top_has_been_mounted_anew(cluster, a, b):
+    def mount_anew():
+        cluster.mounts[cluster.folder / "first"] = cluster.mounts[a]
+        a.rmdir(), cluster.mount(a.name)
+
+    return (seen := read_beside_a_moved_job(cluster, a, b, "t/new", mount_anew)) == ["t/new", "t/old/job"], seen
+
+
+@case("C2054")
+def dot_dot_works_within_the_only_bind_after_its_root_has_moved(cluster, a, b):
+    bind = bind_a_part(cluster, a, "umount", "--lazy")
+    (b / "t/bin").mkdir(), (b / "archive").mkdir(), (b / "t/name").write_text("found")
+    os.chdir(bind / "bin")
+    os.rename(b / "t", b / "archive/t")
+    seen = [result_of(path.read_text) for path in (Path("../name"), bind / "bin/../name")]
+    os.chdir("/")
+    return seen == ["found"] * 2, seen
 
 
 @case("C2054")

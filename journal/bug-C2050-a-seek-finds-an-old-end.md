@@ -13,3 +13,5 @@ State: mended
 **Cost.** Such a seek lasts as long as the helper is late, up to 30 s. Any other is as before.
 
 **Test.** `a_seek_finds_the_new_end_though_the_helper_is_late`, which fails without the mend.
+
+**Review.** A tester (a model) still got the old end in 12 of 68 seeks when only a bind of the mount was left. There the helper's look-up was not late, but failed at once. It now has a way there ([B2001](bug-B2001-the-helper-cannot-reach-a-file-through-a-bind.md)), and a failure counts as lateness does. With both, 16 seeks of 16 were right. The second has no test of its own: on a detached mount, eight seeks were right without reaching it.

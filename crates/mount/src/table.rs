@@ -80,7 +80,12 @@ pub(crate) fn top_at(path: &Path) -> io::Result<Mounted> {
 
 /// Where the file system with this device is now, or parts of it are.
 pub(crate) fn places_of(device: &str) -> Vec<Mounted> {
-    mounted().unwrap_or_default().into_iter().filter(|mount| mount.device == device.as_bytes()).collect()
+    places_in(&fs::read(TABLE).unwrap_or_default(), device)
+}
+
+/// The same in some process's table.
+pub(crate) fn places_in(table: &[u8], device: &str) -> Vec<Mounted> {
+    parse(table).into_iter().filter(|mount| mount.device == device.as_bytes()).collect()
 }
 
 /// Whether rankfs is mounted there, even if it hangs or its process has died.

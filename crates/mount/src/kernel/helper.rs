@@ -635,6 +635,10 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             if let Some(paths) = &rename {
                 return renames::rename(top, &entrys_device, paths).map(|()| 0);
             }
+            // Another mount may have this one's old place, and the same paths.
+            if (again.is_some() || walk.is_some()) && process::number_on(&entrys_device, top).is_none() {
+                return Err(rustix::io::Errno::NOENT);
+            }
             if let Some(path) = &again {
                 return open_again(top, path).map(|()| 0);
             }

@@ -30,7 +30,7 @@ use crate::{
     process::{self, Stack, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
-    table,
+    table::{self, Mounted},
 };
 
 /// Shadows answer for the directories above a healthy subtree. But nothing does for a place that one has left, and a job
@@ -162,7 +162,7 @@ impl Call {
             let is_followed = tokio::spawn(call.mount.clone().follow(id, position.clone())).await.ok()?;
             let goes_astray = !is_followed
                 && level < process::levels_climbed(call.pid).await
-                && call.mount.is_beyond_the_helper(id, position.parent).await;
+                && call.would_reach_old_parent(id, position.parent).await;
             goes_astray.then_some(Errno::Stale)
         });
         let refusal = match timeout(PATIENCE, &mut following).await {
@@ -180,6 +180,25 @@ impl Call {
             }
         };
         refusal.map_or(Ok(()), Err)
+    }
+
+    /// Whether the directory has a new parent which no bind shows to the helper, once the mount's top has been unmounted.
+    /// From a bind's own root, `..` leads out of the bind and not to either parent.
+    async fn would_reach_old_parent(&self, id: INodeNo, old_parent: INodeNo) -> bool {
+        let (kernel, thread) = (&self.mount.kernel, self.pid);
+        let (Ok(handle), Some(old_parent)) = (kernel.handle(id), kernel.directory_path(old_parent)) else {
+            return false;
+        };
+        let Ok(path) = self.mount.path_to(handle).await else { return false };
+        let device = kernel.device().to_owned();
+        let look = move || {
+            let show = |places: &[Mounted], path| places.iter().any(|place| place.way_to(path).is_some());
+            let callers = table::places_in(process::read(thread, "mountinfo")?.as_bytes(), &device);
+            Ok(path.parent() != Some(&old_parent)
+                && !show(&table::places_of(&device), &path)
+                && (callers.is_empty() || show(&callers, &old_parent)))
+        };
+        process::aside(look).await != Ok(false)
     }
 
     /// On the way up, with how far up that is. The helper's walk to its new place passes all that is above.
@@ -350,18 +369,6 @@ impl Shared {
         }
         kernel.rest_from(id, 1, rest);
         false
-    }
-
-    /// Whether the directory has a new parent which no bind shows, once the mount's top has been unmounted.
-    async fn is_beyond_the_helper(&self, id: INodeNo, old_parent: INodeNo) -> bool {
-        let Ok(handle) = self.kernel.handle(id) else { return false };
-        let Ok(path) = self.path_to(handle).await else { return false };
-        if path.parent() == self.kernel.directory_path(old_parent).as_deref() {
-            return false;
-        }
-        let device = self.kernel.device().to_owned();
-        let is_shown = move || table::places_of(&device).iter().any(|place| place.way_to(&path).is_some());
-        matches!(spawn_blocking(is_shown).await, Ok(false))
     }
 
     /// Frees its old name. Says whether the kernel's entry has left that.

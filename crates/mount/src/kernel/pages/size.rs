@@ -58,7 +58,7 @@ pub(super) struct Size {
     truncations: u32,
     /// Those of them that are a program's.
     pub own_truncations: u32,
-    /// How often it has been left too large, since the helper was late.
+    /// How often it has been left too large, since the helper was late or had no way.
     late_lowerings: u64,
     /// Notices that have yet to raise it.
     raises: u32,
@@ -189,9 +189,11 @@ impl Pages {
             && unless_locked_by(thread, self.touch()).await.is_none()
         {
             // If this is late too, `most` stays high. A short fill or a seek then waits for the kernel's size by itself.
-            if timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await.is_err() {
-                self.with(|state| state.size.late_lowerings += 1);
-            }
+            let lowered = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
+            self.with(|state| {
+                let has_failed = matches!(lowered, Ok(Err(_))) && !state.size.is_lowered_by_look_ups;
+                state.size.late_lowerings += u64::from(lowered.is_err() || has_failed);
+            });
         }
     }
 
