@@ -8,7 +8,7 @@ use std::{
 
 use rankfs_database::{Value, salvage::Trace};
 use rankfs_proto::{
-    BlockId, Entry, Ino, Name, RankId,
+    BlockId, Entry, Ino, Kind, Name, RankId,
     content::Data,
     inode_numbers::RANK_SHIFT,
     quota::{TreeId, Trees},
@@ -18,7 +18,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{
-    Arrival, BlockIds, Export, Inode, Key, Mark, Outline, Place, Purge, SessionNo, Stage, decode, head_length,
+    Arrival, BlockIds, Export, Inode, Key, Mark, Outline, Place, Purge, SessionNo, Shadow, Stage, decode,
+    head_length,
 };
 
 /// How far a rank's rows can be trusted, from the least.
@@ -54,8 +55,22 @@ pub(super) struct Home {
     claim: Option<Claim>,
     pub is_removed: bool,
     is_leaving: bool,
-    parent: Option<Ino>,
+}
+
+/// Where a directory will be once it is mended, and whether a sealed tree begins there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    known_by: Evidence,
     is_sealed_top: bool,
+    parent: Ino,
+}
+
+/// The rows that a directory is made from, from the last resort on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    Name(Health),
+    Shadow(Health),
+    Inode(Claim),
 }
 
 /// A lost record can leave an inode on two ranks. The greater claim wins.
@@ -65,6 +80,7 @@ pub(super) type Claim = (Health, u64, usize, RankId);
 pub struct Survey {
     health: BTreeMap<RankId, Health>,
     pub(super) homes: FxHashMap<Ino, Home>,
+    positions: FxHashMap<Ino, Position>,
     /// A hash of each entry's rank, directory and name. A collision only sends a directory to lost+found.
     names: Vec<u64>,
     pub(super) lost_names: BTreeMap<(Ino, Name), (RankId, Trace)>,
@@ -102,7 +118,11 @@ impl Survey {
             Key::Entry(dir, ref name) => {
                 self.names.push(FxBuildHasher.hash_one((rank, dir, name)));
                 self.see_entries(rank, dir);
-                decode::<Entry>(value)?.handle.ino
+                let Entry { handle, kind } = decode(value)?;
+                if kind == Kind::Directory {
+                    self.see_position(handle.ino, Evidence::Name(self.health(rank)), dir, Seal::None);
+                }
+                handle.ino
             }
             Key::Inode(ino) => {
                 self.see_inode(rank, ino, decode(value)?);
@@ -125,7 +145,12 @@ impl Survey {
                 }
                 ino
             }
-            Key::Shadow(ino) => ino,
+            Key::Shadow(ino) => {
+                if let Some(Shadow { parent, core, .. }) = decode(value) {
+                    self.see_position(ino, Evidence::Shadow(self.health(rank)), parent, core.seal);
+                }
+                ino
+            }
             Key::ShadowName(..) => decode(value)?,
             Key::Purge(..) => match decode(value)? {
                 Purge::Remains(ino, _) | Purge::Cut(ino) => ino,
@@ -165,20 +190,23 @@ impl Survey {
         if ino == Ino::ROOT {
             self.trees_of_the_found = inode.core.trees.for_child(None);
         }
-        let claim = Some(self.claim(rank, &inode));
+        let claim = self.claim(rank, &inode);
+        if inode.directory.is_some() {
+            self.see_position(ino, Evidence::Inode(claim), inode.parent, inode.core.seal);
+        }
+        let claim = Some(claim);
         if let Some(directory) = inode.directory
             && self.homes.get(&ino).is_none_or(|known| known.claim < claim)
         {
-            let home = Home {
-                rank,
-                claim,
-                is_removed: directory.removed,
-                is_leaving: directory.leaving,
-                parent: (ino != Ino::ROOT).then_some(inode.parent),
-                is_sealed_top: inode.core.seal == Seal::Top,
-            };
+            let home = Home { rank, claim, is_removed: directory.removed, is_leaving: directory.leaving };
             self.homes.insert(ino, home);
         }
+    }
+
+    fn see_position(&mut self, dir: Ino, known_by: Evidence, parent: Ino, seal: Seal) {
+        let seen = Position { known_by, is_sealed_top: seal == Seal::Top, parent };
+        let best = self.positions.entry(dir).or_insert(seen);
+        *best = seen.max(*best);
     }
 
     fn see_work(&mut self, rank: RankId, key: &Key, value: &[u8]) -> Option<()> {
@@ -219,10 +247,10 @@ impl Survey {
     /// The top of the sealed tree that this directory is in. Damage may have made a cycle.
     pub(super) fn sealed_top_over(&self, dir: Ino) -> Option<Ino> {
         let (lineage, mut seen) =
-            (std::iter::successors(Some(dir), |dir| self.homes.get(dir)?.parent), BTreeSet::new());
+            (std::iter::successors(Some(dir), |dir| Some(self.positions.get(dir)?.parent)), BTreeSet::new());
         lineage
             .take_while(|&dir| seen.insert(dir))
-            .find(|dir| self.homes.get(dir).is_some_and(|home| home.is_sealed_top))
+            .find(|dir| self.positions.get(dir).is_some_and(|it| it.is_sealed_top))
     }
 
     pub(super) fn has_name(&self, dir: Ino, name: &Name) -> bool {

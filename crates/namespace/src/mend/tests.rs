@@ -10,7 +10,7 @@ use rankfs_proto::{
 use super::{Harm, trial};
 use crate::{
     audit::tests::{A, B, FILE, Rows},
-    rows::{Inode, Key, Mark, Place, Stage, decode, encode},
+    rows::{Inode, Key, Mark, Place, Shadow, Stage, decode, encode},
 };
 
 fn two_ranks() -> RankMap {
@@ -118,5 +118,22 @@ fn a_stub_goes_if_its_inode_was_lost_or_it_leads_to_itself() {
         rows.0.insert(stub.clone(), encode(&Place::Moved { to, expires: None }));
         trial::mend(&mut rows.0, unsound, &two_ranks()).unwrap();
         assert_eq!(rows.0.contains_key(&stub), stays, "to {to}, with damage in {unsound:?}");
+    }
+}
+
+#[test]
+fn a_sealed_tree_gets_its_marks_though_only_a_shadow_is_left_of_its_top() {
+    let (mut rows, seal) = (Rows::sound(), SealId { top: A, serial: 1, sealer: 0 });
+    let mut top = inode(&rows, A.ino).unwrap();
+    top.core.seal = Seal::Top;
+    rows.0.remove(&(A.rank, Key::Inode(A.ino)));
+    rows.0
+        .insert((B.rank, Key::Shadow(A.ino)), encode(&Shadow::of(A, &top, top.directory.as_ref().unwrap())));
+    let mark = Mark { seal, links: 2, ctime: Default::default(), stage: Stage::Complete };
+    rows.0.insert((B.rank, Key::Marks(B.ino)), encode(&vec![mark]));
+    trial::mend(&mut rows.0, &[A.rank], &two_ranks()).unwrap();
+    for it in [A, B, FILE] {
+        let marks: Vec<Mark> = decode(&rows.0[&(it.rank, Key::Marks(it.ino))]).unwrap();
+        assert_eq!(marks[0].seal, seal);
     }
 }
