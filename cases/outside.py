@@ -2,6 +2,7 @@
 
 import ctypes, fcntl, random, signal, threading
 
+from full import can_write, soon
 from known import small_data_pool
 from rig import *
 
@@ -228,12 +229,9 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
     )
 
 
-@case("A30")
-@on(small_data_pool)
-def later_appends_land_after_a_lost_one(cluster, a, b):
-    """A job adds a large record to its log, which the full store refuses, and then small ones, while those are being committed. What is kept must be a prefix
-    of what it wrote. With `O_APPEND` the first write itself would fail, so the job goes to the end by `lseek`."""
-    logs = [a / f"log{n}" for n in range(200)]
+def append_to_a_full_store(cluster, a, b, turn):
+    """How many logs have a gap, and how many small records were accepted after a large one."""
+    logs = [a / f"log{turn}.{n}" for n in range(200)]
     [log.write_bytes(b"1" * 100) for log in logs], sync(logs[-1])
     subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
     gaps, staged = 0, 0
@@ -248,6 +246,21 @@ def later_appends_land_after_a_lost_one(cluster, a, b):
         committer.join(), fails(os.close, file)
         kept = (b / log.name).read_bytes()
         gaps += accepted and b"3" in kept and kept.count(b"2") < 100_000
+    return gaps, staged
+
+
+@case("A30")
+@on(small_data_pool)
+def later_appends_land_after_a_lost_one(cluster, a, b):
+    """A job adds a large record to its log, which the full store refuses, and then small ones, while those are being committed. What is kept must be a prefix
+    of what it wrote. With `O_APPEND` the first write itself would fail, so the job goes to the end by `lseek`."""
+    # Once the mount knows that the store is full it accepts nothing, so each filling gives the race only one chance.
+    for turn in range(20):
+        gaps, staged = append_to_a_full_store(cluster, a, b, turn)
+        if staged or gaps:
+            break
+        (cluster.pool / "filler").unlink()
+        assert soon(lambda: can_write(a / "probe"))
     return (
         staged and not gaps,
         f"{gaps} of 200 logs have the later records, and lack the one before them; {staged} such records were accepted",
