@@ -905,6 +905,36 @@ def a_killed_job_with_dirty_pages_stays(cluster, a, b):
     return has_gone, f"the job {'went' if has_gone else 'stayed'}"
 
 
+@case("B30")
+@by_hand
+def a_living_mapper_waits_for_the_write_back_of_a_killed_one(cluster, a, b):
+    """One write-back carries the parent's store too. From Linux 6.16 on, its `munmap` must wait for that."""
+    (a / "f").write_bytes(bytes(4096))
+    stored, go = multiprocessing.Event(), multiprocessing.Event()
+
+    def parent():
+        # Python's own mappings keep a descriptor, whose `close` would wait in any case.
+        c, file = ctypes.CDLL(None), create(a / "f")
+        c.mmap.restype = ctypes.c_void_p
+        mapping = ctypes.c_void_p(c.mmap(None, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0)))
+        os.close(file), ctypes.memset(mapping, 1, 1)
+        if not (child := os.fork()):
+            time.sleep(600)
+        stored.set(), go.wait()
+        os.kill(child, signal.SIGKILL), time.sleep(0.5)
+        c.munmap(mapping, 4096), unmapped.set()
+
+    unmapped = multiprocessing.Event()
+    job = start(parent)
+    stored.wait()
+    stopped = servers(cluster)
+    [os.kill(pid, signal.SIGSTOP) for pid in stopped]
+    go.set()
+    was_early = unmapped.wait(5)
+    [os.kill(pid, signal.SIGCONT) for pid in stopped], job.join()
+    return not was_early, f"`munmap` {'returned before its store was committed' if was_early else 'waited'}"
+
+
 def followed(mount):
     return int(dict(pair.split(b"=") for pair in os.getxattr(mount, "system.rankfs.counters").split())[b"followed"])
 
