@@ -14,14 +14,14 @@ from snap_directories import shell
 NO_STANDBY = on(lambda _: ["--standbys", 0])
 
 
-def rename_beside(cluster, a, old, new, rank, how, head_start=4):
+def rename_beside(cluster, a, old, new, rank, how, head_start=4, move=os.rename):
     """Rank 1 has `far`. This rank's holder gets that signal, and a job then renames `old`, which needs it."""
     pinned(cluster, a, "far", 1)
     shell(a, "mkdir -p far/x far/y near/x near/y; touch top far/x/own near/x/own far/file; ln far/file near/x/link")
     sync(a / "far"), sync(a)
     holder, healthy = cluster.status()["ranks"][rank]["pid"], a / ["far", "near"][rank]
     os.kill(holder, how), time.sleep(head_start)
-    mover = start(os.rename, a / old, a / new)
+    mover = start(move, a / old, a / new)
     mover.join(3)
     seen = within(15, os.rename, healthy / "x/own", healthy / "y/own")
     assert mover.is_alive(), "the first rename did not wait"
@@ -44,10 +44,27 @@ def a_rename_of_a_dead_ranks_file_holds_up_no_other(cluster, a, _):
 @case("G1705")
 @NO_STANDBY
 def a_rename_above_a_dead_ranks_subtree_holds_up_no_other(cluster, a, _):
-    """All that it moves is on rank 0, and rank 1 only keeps a shadow of that."""
-    (a / "near/above").mkdir(parents=True)
+    """All that it moves is on rank 0, and rank 1 only keeps a shadow of that. `mv` gets there by its second try."""
+
+    def mv(old, new):
+        subprocess.run(["setpriv", "--pdeathsig", "KILL", "mv", old, new], check=True)
+
+    shell(a, "mkdir -p near/above near/x/y")
     pinned(cluster, a, "near/above/below", 1)
-    return rename_beside(cluster, a, "near/above", "near/x/above", 1, signal.SIGKILL)
+    return rename_beside(cluster, a, "near/above", "near/x/y", 1, signal.SIGKILL, move=mv)
+
+
+@case("G2104")
+@NO_STANDBY
+def a_rename_that_moves_nothing_above_a_dead_rank_does_not_wait_for_it(cluster, a, _):
+    """`mv` first tries to rename its source to the directory itself, and expects EEXIST."""
+    shell(a, "mkdir -p project work/x/run work/x/taken/project; touch work/x/out")
+    pinned(cluster, a, "project/far", 1)
+    sync(a / "work"), os.listdir(a / "project/far")
+    os.kill(cluster.status()["ranks"][1]["pid"], signal.SIGKILL), time.sleep(4)
+    script = "mv work/x/out project/ && mv work/x/run project/ && ! mv -T project work/x/taken"
+    seen = within(30, lambda: subprocess.call(script, shell=True, cwd=a, stderr=subprocess.DEVNULL))
+    return seen == 0, f"the renames gave {seen}"
 
 
 @case("G1705")

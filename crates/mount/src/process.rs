@@ -290,10 +290,15 @@ pub async fn fcntl_arguments(pid: u32) -> Known<(i32, i32)> {
     arguments.next().zip(arguments.next()).ok_or(Unknown::Hidden)
 }
 
+/// Those of the `renameat2` in which it waits. Any other call has none.
+pub async fn flags_of_rename(pid: u32) -> Known<u32> {
+    let SystemCall { number, arguments } = SystemCall::of(pid).await?;
+    Ok(if number == libc::SYS_renameat2 { arguments[4] as u32 } else { 0 })
+}
+
 /// Whether it waits in a rename with `RENAME_NOREPLACE`.
 pub async fn renames_without_replacing(pid: u32) -> Known<bool> {
-    let SystemCall { number, arguments } = SystemCall::of(pid).await?;
-    Ok(number == libc::SYS_renameat2 && arguments[4] as u32 == libc::RENAME_NOREPLACE)
+    Ok(flags_of_rename(pid).await? == libc::RENAME_NOREPLACE)
 }
 
 /// The rights that its `access` or `chdir` needs, if it waits in the check of the path's end.

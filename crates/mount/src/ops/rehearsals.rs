@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::{Handle, Kind};
+use rankfs_proto::{Attr, Handle, Kind, access::WRITE};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -56,14 +56,35 @@ impl Call {
         process::stack(self.pid).await.filter(|stack| stack.walks())?;
         let (from, to) = (self.directory_of(&old).await?, self.directory_of(&new).await?);
         self.learn_groups();
-        for (dir, name) in [(from, old.name), (to, new.name)] {
-            // No shadow answers for counts. The rename itself will meet any error.
-            _ = self.mount.client.getattr(&self.caller, dir).await;
-            if let Ok(found) = self.mount.client.lookup(&self.caller, dir, &name).await
-                && found.core.kind == Kind::Directory
-            {
-                _ = self.mount.client.reach_shadows(&self.caller, found.handle).await;
-            }
+        let (client, caller) = (&self.mount.client, &self.caller);
+        // No shadow answers for counts. The rename itself will meet any error.
+        let look = async |dir, name: &[u8]| {
+            (client.getattr(caller, dir).await.ok(), client.lookup(caller, dir, name).await.ok())
+        };
+        let ((from, source), (to, target)) = (look(from, &old.name).await, look(to, &new.name).await);
+        if let (Some(from), Some(to), Some(source)) = (from, to, source) {
+            self.reach_shadows([from, to], source, target).await?;
+        }
+        Some(())
+    }
+
+    /// Only for a rename that looks as if it will be made, since one that fails needs no shadow. `mv it dir/` begins with such
+    /// a one. None if it has passed over a directory, so that the thread's next rename gets a rehearsal of its own.
+    async fn reach_shadows(&self, parents: [Attr; 2], source: Attr, target: Option<Attr>) -> Option<()> {
+        let flags = process::flags_of_rename(self.pid).await.ok()?;
+        let is_directory = |it: &Attr| it.core.kind == Kind::Directory;
+        let fits = match &target {
+            None => flags & libc::RENAME_EXCHANGE == 0,
+            Some(_) if flags & libc::RENAME_EXCHANGE != 0 => true,
+            Some(it) => flags == 0 && is_directory(&source) && is_directory(it) && it.counts.entries == 0,
+        };
+        let moved: Vec<_> = [Some(source), target].into_iter().flatten().filter(is_directory).collect();
+        let may_write = |dir: &Attr| self.mount.client.may(&self.caller, WRITE, &dir.core).is_ok();
+        if !fits || !parents.iter().chain(&moved).all(may_write) {
+            return moved.is_empty().then_some(());
+        }
+        for dir in moved {
+            _ = self.mount.client.reach_shadows(&self.caller, dir.handle).await;
         }
         Some(())
     }
