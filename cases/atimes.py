@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import case
+from rig import case, expected_to_fail
 
 LONG_AGO = 10**18
 # Far longer than a note takes, for the cases in which none may come.
@@ -168,3 +168,13 @@ def a_takeover_loses_no_read(cluster, a, b):
     os.kill(sleeper, signal.SIGCONT)
     seen = [moved, has_moved(c / "f")]
     return all(seen), f"the read is seen by a node that stayed, and by one that slept: {seen}"
+
+
+@case("C360")
+@expected_to_fail
+def an_opening_beside_a_reader_moves_no_atime_unless_it_reads(cluster, a, b):
+    aged(a / "f")
+    os.read(os.open(a / "f", os.O_RDONLY | os.O_NOATIME), 100)
+    assert not has_moved(b / "f", A_WHILE)
+    os.close(os.open(a / "f", os.O_RDONLY))
+    return not (is_moved := has_moved(b / "f", 5)), f"the time of access has moved: {is_moved}"

@@ -3,13 +3,16 @@
 import multiprocessing
 import os
 import signal
+from pathlib import Path
 
+from conditions import forbid_tracing
 from locks import start
 from names import mount_apart
 from pages import helper_holder
 from quota_edges import project_in
 from rig import MIB, case, create, expected_to_fail, fails, on
 from slurm import until
+from snap_directories import shell
 
 
 @case("C2050")
@@ -65,3 +68,14 @@ def an_unseen_caller_can_link_a_file_though_the_helper_is_late(cluster, _, b):
     is_link_refused(here, b, "dir/starts the helper")
     is_refused = is_link_refused(here, b, "dir/f", hold_helper)
     return not is_refused, f"the link was refused: {is_refused}"
+
+
+@case("C15")
+def dot_dot_follows_a_move_just_after_chdir_on_a_mount_that_may_not_trace(cluster, _, b):
+    forbid_tracing(cluster)
+    here = cluster.mount("c")
+    shell(b, "mkdir -p old/job new; printf old > old/name; printf new > new/name")
+    os.chdir(here / "old/job"), os.rename(b / "old/job", b / "new/job")
+    seen = Path("../name").read_text()
+    os.chdir("/")
+    return seen == "new", f"it read that of {seen}"

@@ -1354,6 +1354,18 @@ def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
 
 
 @case("C186")
+@expected_to_fail
+def a_slash_in_a_link_finds_an_open_files_old_name(cluster, a, b):
+    def stat_by_a_link(old):
+        (link := cluster.folder / "link").symlink_to(f"{old}/")
+        os.stat(link)
+
+    return use_an_old_name_while_a_rename_waits(
+        cluster, a, b, dict(stat=stat_by_a_link), make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY)
+    )
+
+
+@case("C186")
 def a_trailing_slash_finds_an_open_files_old_name(cluster, a, b):
     calls = dict(stat=lambda old: os.stat(f"{old}/"), open=lambda old: os.open(f"{old}/", os.O_RDONLY))
     return use_an_old_name_while_a_rename_waits(

@@ -19,4 +19,6 @@ Of those 72 combinations, 70 were right. The two others were seeks after a cut, 
 | `df` | True, but for a client that has never had the store's figures. That shows a size of zero, which is no figure |
 | The renewals after a directory's grant | Still a guess, and part of [C1030](bug-C1030-a-cached-read-passes-a-directorys-lock.md). To wait only for callers that hold no lock was weighed. But their other threads can hold one while they wait for the same grant |
 
-**Not checked again:** a change that drops its condition, a silent writer of a program, a read's 50 ms for a larger size, and the grace period on a kernel that counts no time. Those that 400 and 405 mark as staying have bugs of their own.
+A change that drops its condition is confirmed instead, as 405 says: both places set `must_confirm`. A silent writer of a program was **not** harmless, which a tester showed ([B2103](bug-B2103-half-a-program-is-started.md)).
+
+**Not checked again:** a read's 50 ms for a larger size, and the grace period on a kernel that counts no time. Those that 400 and 405 mark as staying have bugs of their own.

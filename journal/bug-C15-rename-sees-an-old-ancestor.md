@@ -16,6 +16,8 @@ The same old tree gave `..` the old parent, and `getcwd` the old path.
 
 **A second mend.** A mount that cannot read stacks now holds a walk too. A check under a lock that the helper needs can then wait for 5 s. At first every loser of a race to rename a directory did, so a directory that its thread has just looked up is now passed over. `a_mount_that_cannot_read_stacks_follows_a_move` fails without the mend. On any other mount, a call whose path has `..` in it waits for as long as the move takes to find.
 
+**A third mend.** That passing over lasted a second, so on such a mount `cd job; rm ../x` still took the old parent's file after a move. It showed when [C2054](bug-C2054-dot-dot-is-old-when-only-a-bind-is-left.md)'s case was run untraced. A look-up that is followed at once by that directory's check was no rename's, and no longer counts. `dot_dot_follows_a_move_just_after_chdir_on_a_mount_that_may_not_trace` fails without that. In 150 races to rename a directory, no call took over 0.06 s. A descriptor from `O_PATH` has no such check, and still has that second.
+
 **What is left.** `getcwd` sends no request (`fs/d_path.c` reads only the entries), so it is old until the job has used a relative path or somebody the new name: `getcwd_alone_gives_the_old_path` is expected to fail, and it answered while the mount's process was stopped. So a `git status` that began straight after such a move failed once. No mend of that exists. Nor is there one without `default_permissions`, where `..` sends no request either. The tree also stays old for a caller that the mount cannot see, or if the new place is outside the mount.
 While the kernel has a directory twice, a rename of it into its own subtree that is also forbidden gives EACCES, where ext4 gives EINVAL. [C187](bug-C187-a-move-is-not-followed-soon-after-another.md) made that rarer.
 

@@ -13,7 +13,7 @@ State: mended, but for a limit
 A tester of that mend found that an open file's old name with a slash at its end gave ENOTDIR. The kernel refuses by the kind and asks nothing more, so the mount now reads the path from the thread's memory, and tells
 such a call the truth (`mount/src/process/paths.rs`). `a_trailing_slash_finds_an_open_files_old_name` failed until then.
 
-**What is left.** By reading, the slash can also be at the end of a symbolic link's target. The call fails either way, with ENOTDIR for ENOENT. That is listed as a limit.
+**What is left.** The slash can also be at the end of a symbolic link's target. The call fails either way, with ENOTDIR for ENOENT. That is listed as a limit, and `a_slash_in_a_link_finds_an_open_files_old_name` is expected to fail.
 
 **Test.** The cases `calls_that_the_kernel_answers_alone_find_a_directorys_old_name` and `calls_that_want_a_directory_find_an_open_files_old_name`, which fail without the mend. They share the staging of C184's case, which was moved into a function for that.
 

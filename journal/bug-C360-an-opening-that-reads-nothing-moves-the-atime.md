@@ -20,7 +20,7 @@ No mend can keep both promises here, that no read is missed and that reading aga
 | Send that one opening round the cache | It fetches as much, and an `mmap` of it drops the pages too |
 | Watch the file with inotify | A mapping makes no event, so a purge could take a file that is in use |
 
-**Test.** The three cases of C360, which all fail without the mend.
+**Test.** The three cases of C360, which all fail without the mend. `an_opening_beside_a_reader_moves_no_atime_unless_it_reads` shows what is left, and is expected to fail.
 
 **Cost.** A file is fetched again if it was written through the cache and is then opened to read, or if no node has read it for a day. The `open` of a file with pages asks for its times if they are not cached. Neither was timed.
 

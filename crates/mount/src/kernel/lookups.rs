@@ -265,11 +265,15 @@ impl Kernel {
     /// That also shows where the kernel has the directory. To miss one only costs a check of the names above.
     pub fn has_just_found(&self, pid: u32, id: INodeNo) -> bool {
         let ino = self.handle(id).map(|handle| handle.ino);
-        let place = self.last_lookups.shard(pid).by_thread.get(&pid).and_then(|last| {
-            (matches!(last.since, Since::Nothing(_))
+        let place = self.last_lookups.shard(pid).by_thread.get_mut(&pid).and_then(|last| {
+            let is_next = matches!(last.since, Since::Nothing(_))
                 && last.found.is_some_and(|found| Ok(found.handle.ino) == ino)
-                && last.asked_at.elapsed() < NEXT_REQUEST_WITHIN)
-                .then(|| last.place.clone())
+                && last.asked_at.elapsed() < NEXT_REQUEST_WITHIN;
+            // A rename checks its parents first, so that look-up was no rename's. Only a mount that sees no stacks needs to know.
+            if is_next && !process::can_see_stacks() {
+                last.given[0].take_if(|(_, given)| *given == id);
+            }
+            is_next.then(|| last.place.clone())
         });
         place.inspect(|place| self.note_reached(pid, id, place)).is_some()
     }
