@@ -13,6 +13,7 @@ import time
 
 from full import soon
 from loans import trips
+from pages import helper_below
 from rig import MIB, by_hand, case, expected_to_fail, sync
 
 SECONDS = 15
@@ -120,7 +121,7 @@ def a_node_that_slept_through_a_truncation_reads_no_zeros(cluster, a, b):
     return codes == [0, 0] and contents == b"x" * 100 + b"y", f"the jobs gave {codes}, and left {len(contents)} bytes"
 
 
-def read_beside_two_truncations(cluster, a, b):
+def read_beside_two_truncations(cluster, a, b, meanwhile=lambda: None):
     """The read has its page locked, and waits for the store. Its node's truncation has the file locked, and waits for that page.
     So the other node's is missed. Returns whether the read went wrong, and how many requests the mount got before it ended."""
     (b / "f").write_bytes(b"x" * MIB), sync(b / "f"), os.truncate(b / "f", 3000)
@@ -133,6 +134,7 @@ def read_beside_two_truncations(cluster, a, b):
     assert soon(lambda: kernels_size(file) == 2000)
     os.truncate(b / "f", 1000)
     assert job.is_alive()
+    meanwhile()
     before = trips(a)
     away.rename(pool), job.join()
     return job.exitcode != 0, trips(a) - before
@@ -150,6 +152,26 @@ def a_read_does_not_wait_for_a_truncation_that_waits_for_it(cluster, a, b):
 def a_read_fails_if_its_node_cannot_take_the_smaller_size(cluster, a, b):
     is_wrong, _ = read_beside_two_truncations(cluster, a, b)
     return not is_wrong, f"it failed or had zeros: {is_wrong}"
+
+
+@case("B2004")
+def a_killed_helper_is_replaced_while_one_of_its_threads_waits_for_a_lock(cluster, a, b):
+    """Only a helper can lower the size of the second file."""
+    (b / "other").write_bytes(b"x" * 3000)
+    other, sizes, outcomes = os.open(a / "other", os.O_RDONLY), itertools.count(2999, -1), []
+
+    def is_lowered():
+        os.pread(other, 1, 0)
+        os.truncate(b / "other", size := next(sizes))
+        return soon(lambda: kernels_size(other) == size, 1)
+
+    def kill_the_helper():
+        os.kill(helper_below(cluster.mounts[a].pid), signal.SIGKILL)
+        began = time.monotonic()
+        outcomes.append(soon(is_lowered, 25) and time.monotonic() - began < 25)
+
+    read_beside_two_truncations(cluster, a, b, kill_the_helper)
+    return outcomes == [True], f"another file's size was lowered meanwhile: {outcomes[0]}"
 
 
 @case("B241")

@@ -8,13 +8,12 @@ State: mended
 
 **Cause.** The helper finds files through the mount's top. Its other way, by a program's descriptor in `/proc`, was taken only if no place at all was left, and never for a write-back.
 
-**Mend.** It is now taken whenever the top is gone, or refuses a change that the file system would take. It serves write-backs and evictions too, and for those also goes through a mapping whose descriptor is closed (`mount/src/kernel/detached.rs`). So a detached mount no longer drops pages to have them written back.
-
+**Mend.** Whenever the top is gone, or refuses a change that a bind would take, the helper looks its directory up in a bind, and stays there (`mount/src/kernel/helper/binds.rs`). Only if no place serves does it go through `/proc`. That way now serves write-backs and evictions too, and for those also goes through a mapping whose descriptor is closed. So a detached mount no longer drops pages to have them written back.
 With only a bind left, the same tester's job also got SIGBUS under its lock, or **put zeros over 2,764 of another node's bytes.** That took a second fault: the end of an earlier write made the mount forget that a short read had since lowered the kernel's size (`note_short_read`). With that mended, nothing is lost even where the helper has no way at all. Nor does a fill wait for a touch that cannot come.
 
-That way needs a job that the mount may trace. For any other, the helper looks its directory up in a bind. That is the last resort: the kernel moves that one entry to wherever it is looked up, and can refuse that while a rename is under way.
-Before it was added, untraced jobs on such mounts stood in for a helper that cannot start. The case of the loss passed, and so did five shapes of the race tester, for 8 s each.
+**Tried and failed.** Going through `/proc` first. That needs a job that the mount may trace. And for a file that nobody has open yet it searches every process in vain: a tester's reads took 1.07 s in place of 0.09. They now take 0.015 s.
+While there was only that way, untraced jobs on such mounts stood in for a helper that cannot start. The case of the loss passed, and so did five shapes of the race tester, for 8 s each.
 
-**Cost.** On such mounts, a search of `/proc` for an errand, unless the process is among the last 64 that were found. Not measured.
+**Cost.** None where a bind of a directory is left. With no place, a write-back searches `/proc` as a touch does. Not measured.
 
 **Test.** `cases/parts_of_a_mount.py`. Its four cases failed before, and also run untraced. The second fault has `a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended`.

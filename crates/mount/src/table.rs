@@ -24,8 +24,6 @@ pub struct Mounted {
     /// What it shows of the mount: `/`, unless it is a bind of a part.
     pub(crate) root: PathBuf,
     pub(crate) is_writable: bool,
-    /// The file system takes changes, though perhaps only through another of its places.
-    pub(crate) is_writable_somewhere: bool,
 }
 
 impl Mounted {
@@ -130,8 +128,7 @@ fn parse(table: &[u8]) -> Vec<Mounted> {
             path: unescape(path),
             device: device.to_vec(),
             root: unescape(root),
-            is_writable: own_options.starts_with(b"rw"),
-            is_writable_somewhere: options.starts_with(b"rw"),
+            is_writable: own_options.starts_with(b"rw") && options.starts_with(b"rw"),
         }),
         _ => None,
     };
@@ -160,7 +157,6 @@ fn finds_rankfs_among_other_mounts() {
         device: "0:52".into(),
         root: "/".into(),
         is_writable: true,
-        is_writable_somewhere: true,
     };
     assert_eq!(parse(table), [ours]);
 }

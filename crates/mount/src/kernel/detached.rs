@@ -1,5 +1,4 @@
-//! How the [helper](super::helper) reaches a file when the mount's top does not serve: after `umount -l`, when only binds of
-//! its parts are left, or when the top is read-only and a bind is not.
+//! How the [helper](super::helper) reaches a file on a mount that no path leads into any more, as after `umount -l`.
 //!
 //! Only a file that some program has open or mapped has pages that matter, and `/proc` leads to that program's descriptor.
 

@@ -20,6 +20,7 @@
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
 //! still does that when it drops a page or a name, so the helper also [watches](super::watchdog) for its death.
 
+mod binds;
 mod eviction;
 mod renames;
 
@@ -389,6 +390,13 @@ impl Helper {
                     Ok(outcome) => {
                         break outcome.map_err(|_| io::Error::other("the helper process has ended"))?;
                     }
+                    // A killed helper keeps its pipes for as long as one of its threads waits for a file's lock.
+                    Err(_)
+                        if process::has_lost_its_first_thread(pid.as_raw_pid().cast_unsigned())
+                            == Ok(true) =>
+                    {
+                        *unanswered.lock() = None;
+                    }
                     Err(_) => resume(pid, &unanswered),
                 }
             };
@@ -653,7 +661,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let (own_serial, mount_point, device) = (serial.to_owned(), mount_point.to_owned(), device.clone());
         // Each touch has a thread, so that one which waits for its file's rank or lock holds up no other.
         let touch = move || {
-            let outcome = run_at(&mount_point).or_else(|errno| {
+            let in_a_bind = uses_its_directory.then(|| binds::run_in_the_last(&run_at)).flatten();
+            let outcome = in_a_bind.map_or_else(|| run_at(&mount_point), Ok).or_else(|errno| {
                 let places = table::places_of(&device);
                 let mut elsewhere = places.iter().filter_map(|place| match &bound_walk {
                     _ if uses_its_directory && place.root != Path::new("/") => None,
@@ -667,17 +676,11 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .unwrap_or(Err(errno));
                 let has_no_way = match outcome {
                     Ok(_) => false,
-                    Err(rustix::io::Errno::ROFS) => places.iter().any(|place| place.is_writable_somewhere),
+                    Err(rustix::io::Errno::ROFS) => places.iter().any(|place| place.is_writable),
                     Err(_) => !places.iter().any(|place| place.root == Path::new("/")),
                 };
-                // This comes last, since the kernel moves the helper's one directory to wherever that is looked up.
-                let run_in_a_bind = || {
-                    let is_of_use =
-                        |place: &&Mounted| place.is_writable || outcome != Err(rustix::io::Errno::ROFS);
-                    let binds = places.iter().filter(|_| uses_its_directory).filter(is_of_use);
-                    binds.map(|place| run_at(&place.path)).find(Result::is_ok)
-                };
-                has_no_way.then(|| run_detached().or_else(run_in_a_bind)).flatten().unwrap_or(outcome)
+                let run_in_a_bind = || uses_its_directory.then(|| binds::run_in_any(&places, &run_at))?;
+                has_no_way.then(|| run_in_a_bind().or_else(run_detached)).flatten().unwrap_or(outcome)
             });
             match left.get() {
                 Some(pages) => answer(&own_serial, pages),
