@@ -9,7 +9,8 @@ State: partly mended. The rest is open, with a proof
 **Cause.** A mount keeps a killed job until its changes have expired. If the client dies too, nothing is left to do that.
 
 **Mend.** Removals, renames, truncations, holes and changes of attributes are always [confirmed](350-a-change-expires.md), and from the question on nobody may read what they change (`rank/src/callers.rs`). The last message before a commit can always be on its way at the kill. But nobody can then tell that the change was not made at the question, while its job lived.
-At first only the library did this, and not for attributes. A tester (a model) then found that a snapshot, `du` and `find` saw the old state past the guard. Each now makes the question void (`nor_what_a_snapshot_or_a_scan_has_seen`).
+At first only the library did this, and not for attributes. A tester (a model) then found that a snapshot, `du` and `find` saw the old state past the guard. A snapshot now makes the question void, and a scan waits for it like any reader (`nor_what_a_snapshot_or_a_scan_has_seen`). At first scans voided it too, and two testers starved a distant program's `unlink` with a loop of `du` (`scans_do_not_starve_a_slow_programs_removal`).
+This mend also brought [B2002](bug-B2002-a-confirmed-truncation-is-asked-about-hundreds-of-times.md) and [B2005](bug-B2005-confirmed-changes-of-one-file-go-one-at-a-time.md).
 
 **Cost.** A second trip for each of those calls. Readers of what it changes, which includes its directory's attributes, wait for that trip: for a silent client 200 ms, and for a slow mount 600 ms in all.
 These are microseconds a call through a mount, in three runs of 1,000 calls each, in turn, with debug builds on a machine at a load of 180. The noise is as large as the cost.

@@ -15,7 +15,7 @@
 //!
 //! Nothing keeps a killed program of the library, or the job of a killed mount. So the guard of a change that destroys something
 //! *bars readers* too. Nobody can then tell that the change was not made at the question. If somebody has cached the old state
-//! all the same, or a snapshot or a scan has seen it, the question is void.
+//! all the same, or a snapshot has seen it, the question is void.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -59,14 +59,15 @@ struct Question {
     number: u32,
     conn: Conn,
     guard: Guard,
+    asked_at: Instant,
     lapses_at: Instant,
     /// The change's new deadline, once the client has answered.
     answer: Option<Instant>,
     /// Its job cannot be run again before that.
     is_kept: bool,
     bars_readers: bool,
-    /// [`Context::whole_looks`] when it was put.
-    whole_looks: u64,
+    /// [`Context::pauses`] when it was put.
+    pauses: u64,
 }
 
 /// What no later change has touched since a question was put.
@@ -87,7 +88,7 @@ impl Callers {
         plan: &Plan,
     ) -> Progress<()> {
         let (id, place) = (id_of(change), (arrived, id_of(change)));
-        self.note_whole_looks(cx, id);
+        self.note_snapshots(cx, id);
         let needed = (change.terms.must_confirm && plan.remote.is_empty()).then(|| guarded_for(plan));
         let question = self.questions.get(&id);
         if question.is_some_and(|it| it.answer.is_none() && Some(it.conn) == conn) {
@@ -105,7 +106,7 @@ impl Callers {
             self.wait_behind(cx, place, plan)?;
         }
         if is_wanted {
-            return Ok(());
+            return self.admit_reader(cx, arrived, plan);
         }
         Err(self.ask(
             cx,
@@ -123,7 +124,7 @@ impl Callers {
         txn: TxnId,
     ) -> Progress<bool> {
         let (id, is_in_time) = (id_of(change), self.is_in_time(cx, change));
-        self.note_whole_looks(cx, id);
+        self.note_snapshots(cx, id);
         match self.questions.get(&id).filter(|question| question.guard == Guard::LocksOf(txn)) {
             Some(question) if question.answer.is_none() && cx.now.instant < question.lapses_at => {
                 Err(await_answer(cx, id))
@@ -148,6 +149,15 @@ impl Callers {
             let mut before = lines.flat_map(|line| line.range(..(arrived, <_>::default())).rev());
             let barring = before.find(|(_, id)| callers.questions[id].bars_readers);
             barring.map(|&(_, id)| id).filter(|_| !Breach::UnbarredReaders.planted())
+        })
+    }
+
+    /// The same for a scan, which goes on to read all rows from the store.
+    pub fn admit_scan(&mut self, cx: &mut Context, arrived: Instant) -> Progress<()> {
+        self.wait_while(cx, |callers| {
+            let is_in_the_way =
+                |it: &Question| it.bars_readers && it.guard != Guard::Nothing && it.asked_at < arrived;
+            callers.questions.iter().filter(|(_, it)| is_in_the_way(it)).map(|(&id, _)| id).max()
         })
     }
 
@@ -220,8 +230,8 @@ impl Callers {
         ended.collect::<BTreeSet<_>>().into_iter().for_each(|id| self.end(cx, id));
     }
 
-    fn note_whole_looks(&mut self, cx: &mut Context, id: ChangeId) {
-        if self.questions.get(&id).is_some_and(|it| it.bars_readers && it.whole_looks != cx.whole_looks) {
+    fn note_snapshots(&mut self, cx: &mut Context, id: ChangeId) {
+        if self.questions.get(&id).is_some_and(|it| it.bars_readers && it.pauses != cx.pauses) {
             self.lift_guard(cx, id);
         }
     }
@@ -259,7 +269,8 @@ impl Callers {
                     answer: None,
                     is_kept: false,
                     bars_readers,
-                    whole_looks: cx.whole_looks,
+                    asked_at: clock,
+                    pauses: cx.pauses,
                 },
             );
             cx.outbox.send_at_once(conn, ToClient::StillWanted { id: id.1, question: number, clock });
@@ -277,7 +288,7 @@ impl Callers {
         cx: &mut Context,
         in_the_way: impl Fn(&Callers) -> Option<ChangeId>,
     ) -> Progress<()> {
-        while !self.guards.is_empty()
+        while !self.questions.is_empty()
             && let Some(id) = in_the_way(self).filter(|_| !Breach::UnguardedQuestion.planted())
         {
             let lapses_at = self.questions[&id].lapses_at;
@@ -301,10 +312,12 @@ impl Callers {
 
     fn lift_guard(&mut self, cx: &mut Context, id: ChangeId) {
         let guard = self.questions.get_mut(&id).map(|it| std::mem::replace(&mut it.guard, Guard::Nothing));
-        let Some(Guard::Resources(place, resources)) = guard else { return };
-        for resource in resources {
-            if self.guards.get_mut(&resource).is_some_and(|line| line.remove(&place) && line.is_empty()) {
-                self.guards.remove(&resource);
+        let Some(guard) = guard.filter(|guard| *guard != Guard::Nothing) else { return };
+        if let Guard::Resources(place, resources) = guard {
+            for resource in resources {
+                if self.guards.get_mut(&resource).is_some_and(|line| line.remove(&place) && line.is_empty()) {
+                    self.guards.remove(&resource);
+                }
             }
         }
         cx.tasks.wake(wait_for(id));

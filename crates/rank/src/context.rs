@@ -41,8 +41,8 @@ pub struct Context {
     pub counters: RankCounters,
     /// For a snapshot. Rows change only as open transactions end.
     pub is_paused: bool,
-    /// How many snapshots and scans have looked at all of its rows, past any lock or guard.
-    pub whole_looks: u64,
+    /// How often it has been.
+    pub pauses: u64,
     /// On rank 0: the record of its last change to the catalog of snapshots, and the version that was durable then.
     pub catalog_change: (Seq, u64),
 }

@@ -182,7 +182,9 @@ impl Rank {
             task.replay = None;
             return Err(Stop::Retry.into());
         }
-        if replay.is_none() {
+        // One that will be asked about shows nothing before its commit, and waits then. Or many would be asked one at a time.
+        let is_to_be_asked = task.terms.must_confirm && plan.remote.is_empty() && !outcome.is_refusal();
+        if replay.is_none() && !is_to_be_asked {
             self.callers.admit_reader(&mut self.cx, began, &plan)?;
         }
         // A change that meets a seal, or is out of the ordinary in another way, may touch more than its author foresaw.

@@ -179,7 +179,7 @@ impl Rank {
             deposits,
             counters: RankCounters::default(),
             is_paused: false,
-            whole_looks: 0,
+            pauses: 0,
             catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);

@@ -76,7 +76,9 @@ impl Rank {
             Err(stop) => return Err(stop.into()),
         };
         self.callers.admit_reader(&mut self.cx, began, &plan)?;
-        self.cx.whole_looks += u64::from(matches!(task.query, Query::Manage(Manage::LastRecord)));
+        if matches!(task.query, Query::Manage(Manage::LastRecord)) {
+            self.callers.admit_scan(&mut self.cx, began)?;
+        }
         if let Query::GetAttr { node, counts: false } = task.query
             && task.snapshot.is_none()
             && !matches!(answer, Answer::Error(_))

@@ -65,7 +65,7 @@ impl Member {
             (Order::Pause, Some(part @ Part { stage: Stage::Ready, .. })) => {
                 (part.stage, part.gives_up_at) = (Stage::EndingTransactions, now + LONGEST_PAUSE);
                 cx.is_paused = !Breach::UnpausedSnapshot.planted();
-                cx.whole_looks += 1;
+                cx.pauses += 1;
             }
             (Order::Resume, Some(part @ Part { stage: Stage::Cut, .. })) => {
                 tracing::info!("paused {:?} for a snapshot", now + LONGEST_PAUSE - part.gives_up_at);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rankfs_proto::{
     Caller, Handle, Instant, Kind, Name, Role,
     machine::Conn,
-    ops::{Change, NewNode, Outcome},
+    ops::{Change, NewNode, Outcome, SetAttr},
     session::{Acked, Request, Terms, ToClient, ToRank, WINDOW},
 };
 use rankfs_store::MemoryStore;
@@ -71,6 +71,45 @@ fn a_long_queue_after_a_takeover_drains_with_one_question_for_each_change() {
     println!("{made} changes took {took:?} and {questions} questions");
     assert!(took > 10 * LIFETIME && questions > made / 2, "the queue was too short to test anything");
     assert!(questions <= made);
+}
+
+/// B2005: each bars the readers of what it changes, and all later ones read that.
+#[test]
+fn thousands_of_confirmed_changes_of_one_file_are_asked_about_side_by_side() {
+    const EACH: u64 = 240;
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let conns: Vec<_> = (0..CLIENTS).map(|_| rig.join(0, 1)).collect();
+    rig.run(100);
+    let (began, terms) =
+        (rig.now.instant, Terms { must_confirm: true, bars_readers: true, ..Terms::default() });
+    for (client, &conn) in (0..).zip(&conns) {
+        for id in 0..EACH {
+            let set = SetAttr { mode: Some(0o700 + id as u16 % 64), ..SetAttr::default() };
+            let change = Change::SetAttr { node: Handle::ROOT, set };
+            rig.now.instant = rig.now.instant + Duration::from_micros(1);
+            rig.say(conn, ToRank::ChangeOn(terms, Request { change, ..create(client, id) }));
+        }
+    }
+    let (mut made, mut questions) = (0, 0);
+    while made < CLIENTS * EACH {
+        assert!(rig.now.instant - began < Duration::from_secs(7), "{made} made, after {questions} questions");
+        rig.run(2);
+        for (conn, told) in std::mem::take(&mut rig.told) {
+            for message in told {
+                match message {
+                    ToClient::StillWanted { id, question, .. } => {
+                        questions += 1;
+                        rig.say(conn, ToRank::Wanted { id, question, deadline: None, is_kept: false });
+                    }
+                    ToClient::Reply { outcome: Outcome::Node(_), .. } => made += 1,
+                    ToClient::Reply { outcome, .. } => panic!("a change gave {outcome:?}"),
+                    _ => {}
+                }
+            }
+        }
+    }
+    println!("{made} changes took {:?} and {questions} questions", rig.now.instant - began);
+    assert!(questions <= 4 * made);
 }
 
 /// Sends a change with this id, as if all before it were safe. Returns the inode's number, or None if it is put off.

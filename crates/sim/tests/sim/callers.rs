@@ -258,7 +258,7 @@ pub fn a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_s
     }
 }
 
-/// Neither asks for the file, so no guard is in their way.
+/// Neither asks for the file itself.
 #[test]
 fn nor_what_a_snapshot_or_a_scan_has_seen() {
     for is_scan in [false, true] {
@@ -284,6 +284,22 @@ fn nor_what_a_snapshot_or_a_scan_has_seen() {
         scene.run_for(seconds(3));
         assert_eq!(size_of(&mut scene, file), 100, "it was a scan: {is_scan}");
     }
+}
+
+/// A scan begins during each of its questions.
+#[test]
+fn scans_do_not_starve_a_slow_programs_removal() {
+    let (mut scene, file) = with_an_output();
+    let (client, dir) = (add_mortal_client(&mut scene, file, false), scene.dirs[0]);
+    let (node, holder) = (scene.clients[client], scene.server(0));
+    let mut mute = scene.block(node, &[holder]);
+    let call = scene.begin(client, unlink(dir, "out"));
+    for _answer in 0..5 {
+        mute = let_it_answer(&mut scene, client, mute);
+        scene.begin_scan(B, 0);
+        scene.run_for(millis(20));
+    }
+    assert!(has_succeeded(&scene, call));
 }
 
 /// A1103 is open: its second answer promises to keep the job, so that readers need not wait for a slow node.
