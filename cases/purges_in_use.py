@@ -303,3 +303,18 @@ def tar_restores_the_time_of_an_old_file_that_has_two_names(cluster, a, b):
     os.pread(os.open(b / "file", os.O_RDONLY | os.O_NOATIME), 4, 0)
     found = os.fstat(os.open(b / "file", os.O_RDONLY)).st_atime
     return found == LONG_AGO[0], f"the look that follows its open shows {found}"
+
+
+@case("D2162")
+def a_file_that_two_sealed_trees_share_is_dated_only_when_the_last_has_gone(cluster, a, _):
+    def is_dated_without(tree, links_left):
+        run(cluster, "seal", "--remove", f"/{tree}")
+        assert until(lambda: (a / "cached").stat().st_nlink == links_left, 120)
+        return (a / "cached").stat().st_atime > LONG_AGO[0]
+
+    make_old(a / "cached")
+    for tree in "old", "new":
+        (a / tree).mkdir(), os.link(a / "cached", a / tree / "file"), sync(a / tree)
+    run(cluster, "seal", "/old"), run(cluster, "seal", "/new")
+    dated = [is_dated_without("old", 2), is_dated_without("new", 1)]
+    return dated == [False, True], f"its time of access has moved, after each removal: {dated}"

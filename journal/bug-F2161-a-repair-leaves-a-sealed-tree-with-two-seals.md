@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** the simulator, in 6 of 300 seeds, once the audit looked for missing marks ([E2151](bug-E2151-check-misses-a-sealed-trees-lost-mark.md)). The 200 seeds that had been run before that change landed were too few. It was not staged on real processes.
+**Found by** the simulator, in 6 of 300 seeds, once the audit looked for missing marks ([E2151](bug-E2151-check-misses-a-sealed-trees-lost-mark.md)). The 200 seeds that had been run before that change landed were too few. Before it, 7 of 1,500 other seeds had failed for a second repair that changed marks, and they pass now too. It was not staged on real processes.
 
 **How it showed.** A rank lost the inode and the mark of a published top. The repair made the top anew from a shadow, and gave it the mark of an earlier attempt to seal it. Directories on a sound rank kept the real one, so the tree would not have shown them.
 

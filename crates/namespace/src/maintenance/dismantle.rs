@@ -55,13 +55,13 @@ pub fn dismantle(view: &mut View, ino: Ino) -> Step<()> {
             let mut file = view.node(entry.handle)?;
             let mut marks = view.marks(&file)?;
             marks.retain(|mark| mark.seal != seal);
+            let stays_sealed = view.has_a_published_one(&marks)?;
             view.set_marks(&mut file, &marks)?;
             view.count_links(&file, -1)?;
             // Its reads have not been counted while it was sealed, and a purge must not take its other names for that.
-            view.adjust(
-                file.rank,
-                Adjust { atime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) },
-            )?;
+            // But another tree that has it must go on showing the same times, so that is left to the last.
+            let atime = (!stays_sealed).then_some(SetTime::Now);
+            view.adjust(file.rank, Adjust { atime, ..Adjust::touch(file.ino, view.time) })?;
             view.set_entry(&dir, name, None)?;
             view.adjust(here, Adjust { entries: -1, ..Adjust::touch(ino, view.time) })?;
             unlinked.push(file.ino);

@@ -73,7 +73,12 @@ impl View<'_> {
 
     /// Unlike [`unmark`](Self::unmark), it leaves attempts to seal the inode alone.
     pub fn is_sealed(&mut self, node: &Node) -> Step<bool> {
-        for Mark { seal, .. } in self.marks(node)? {
+        let marks = self.marks(node)?;
+        self.has_a_published_one(&marks)
+    }
+
+    pub fn has_a_published_one(&mut self, marks: &[Mark]) -> Step<bool> {
+        for &Mark { seal, .. } in marks {
             (self.plan.safe_only, self.plan.earns_no_intent) = (true, true);
             if matches!(self.standing(seal)?, Standing::Published) {
                 return Ok(true);
