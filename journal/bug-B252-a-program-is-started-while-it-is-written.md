@@ -24,7 +24,7 @@ At first an empty file counted as a script, and beside a loop of `cp` one start 
 
 That left the moment between a move and the node's arrival at the new rank, and an unannounced writer during a takeover. Now [the ledger lists the files that run](416-a-list-of-running-files.md), and a listed file moves only once its new rank has listed it.
 
-**What cannot be mended.** A job can still crash if its node has been silent for 45 s.
+**What cannot be mended.** A job can still crash if its node has been silent for 45 s, to the monitors too ([B2105](bug-B2105-an-appellants-program-is-overwritten.md)).
 A silent node cannot be told from a dead one, and a dead node must not block a file for good. Keeping the old blocks for it has the same bound. Ending the job on its own node after 45 s is the crash itself.
 `programs::a_silent_runner_keeps_its_program_busy` is expected to fail.
 

@@ -18,7 +18,6 @@ use rankfs_proto::{
     lock::HOLDERS_TIME,
     ops::{Change, ProgramUse, Running},
     session::{MAX_PROGRAMS, ToClient},
-    time::EVICT_AFTER,
     token::{Access, OpenToken},
 };
 
@@ -179,8 +178,9 @@ pub fn could_open(
 }
 
 /// A session that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.
+/// One that appeals is not silent.
 fn counts(cx: &Context, sessions: &Sessions, no: SessionNo) -> bool {
-    sessions.contact(no, cx.now.instant).is_some_and(|(_, silence)| silence < EVICT_AFTER)
+    sessions.seems_alive(no, cx.now.instant)
 }
 
 fn any_counts(cx: &Context, sessions: &Sessions, absent: &Absent) -> bool {

@@ -2,6 +2,7 @@
 
 use rankfs_proto::{
     Caller, Identity, Ino, Role,
+    control::{Control, Vouched},
     machine::Conn,
     ops::{Answer, ProgramUse::Run, Query, Running},
     session::{MAX_PROGRAMS, ToClient, ToRank},
@@ -107,6 +108,22 @@ fn a_confined_credential_blocks_only_what_it_could_read() {
     ] {
         rig.say(lab, ToRank::Uses { file: FILE, how: Run, token });
         assert_eq!(is_running(&mut rig, writer), is_believed, "{token:?}");
+    }
+}
+
+/// It cannot reach the holder, and lives.
+#[test]
+fn a_runner_that_a_monitor_vouches_for_keeps_its_program_busy() {
+    let (mut rig, writer, runner) = rig();
+    rig.say(runner, RUNS);
+    let Conn::Accepted(secret) = runner else { unreachable!() };
+    let clients = vec![(ClusterKey::default().client_id("client", secret), None)];
+    for second in 0..2 * EVICT_AFTER.as_secs() {
+        rig.order("old", 1, |_| {});
+        let vouched = Vouched { clients: clients.clone(), limits: None };
+        rig.say(*rig.dialed.last().unwrap(), Control::Vouch(vec![vouched]));
+        rig.run(900);
+        assert!(is_running(&mut rig, writer), "it was free after {second} s");
     }
 }
 
