@@ -18,3 +18,5 @@ No data is at risk. The holder's log names a client that keeps a thousand files 
 The proof does not cover the silence of `status`, which could name the client as the log does. Nor does it cover a confined credential, which is under H5.
 
 **The status.** It now names, for each rank, the client that has claimed the most deleted files in each of the last three censuses (`rank/src/background/keepers.rs`). That is no warning, since an honest job looks the same. The case `status_names_the_client_that_keeps_deleted_files` fails without it.
+
+**Cost.** None for what is left, since nothing was changed for it.

@@ -1,6 +1,6 @@
 # C651. Waiters for a lock lose their order while their rank is silent
 
-State: partly mended
+State: partly mended. The rest has a proof
 
 **How it showed.** The guide promised that waiters are served in order, "and through a takeover". In the outside check, four jobs took turns at one `flock`, and one that had asked up to 3 s later got it first.
 Each time that was traced, the rank's holder had limped, been cut off or died meanwhile. It needs no load: with four waiters on four mounts, and the server stopped for 0.8 s or 2.5 s, two turns of six were served as 2, 0, 1, 3.

@@ -1,6 +1,6 @@
 # D16. One job's stuck changes stop its user's other jobs
 
-State: partly mended
+State: partly mended. The rest has a proof
 
 **How it showed.** [Journal 130](130-why-bystanders-waited.md) admitted it. With 768 of a user's changes waiting at one rank for another that was down, that user's further changes there were not sent.
 
@@ -8,9 +8,12 @@ State: partly mended
 
 **Mend.** A user's places are shared among its jobs by the same rule, for queries too. A job alone gets 709, and leaves 59. The last 32 are only for jobs that have none, one each.
 
-What is left: some 35 jobs still use up their user's places if the first of them have hundreds of changes stuck, and so does one program that uses the library. A rank keeps each open request, so some bound must remain.
+What is left: some 35 jobs still use up their user's places if the first of them have hundreds of changes stuck, and so does one program that uses the library.
 
-**Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` and `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` in `client`. `any_number_of_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
+**Why some bound must remain.** A change that has been sent keeps its place until its rank has answered, since it may yet be made. A rank keeps each open request, and its memory is finite, so a session has some number N of places. A client cannot tell beforehand which changes will wait for the dead rank, since only their own rank knows what they touch.
+So N jobs with one such change each leave no place, however the places are shared. Other shares only trade the number of jobs against the changes that one job can have open.
+
+**Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` and `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` in `crates/client/tests/machine/changes.rs`. `any_number_of_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
 
 **Cost.** While a job is at its limit, each attempt to send looks through its user's waiting requests. Not measured.
 

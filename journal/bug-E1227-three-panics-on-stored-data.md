@@ -10,7 +10,7 @@ State: mended
 
 **Mend.** The pack is kept for good, and that is logged. The record stops its rank as damaged, before it reaches the journal or a witness. The key gives EIO for that file.
 
-**Test.** `a_wrong_count_keeps_its_pack_and_stops_nothing`, and `a_record_that_no_append_could_take_stops_only_its_holder`. The key has none, since nothing can store one.
+**Test.** `a_wrong_count_keeps_its_pack_and_stops_nothing`, and `a_record_that_no_append_could_take_stops_only_its_holder`.
 
 **Cost.** Such a pack is never freed.
 

@@ -9,6 +9,8 @@ The store's guards have no time in them, and one that had would be checked befor
 
 **Mend.** The leader writes only straight after the store has answered it, which leaves a gap of one trip. [Journal 08](08-telling-dead-from-slow.md) has six ways round that were thought through.
 
-**Test.** `false_alarms::a_stall_makes_a_deposal_late_only_if_it_begins_between_the_look_and_the_swap` in `monitor` stages it at 400 moments, of which one is late. `a_stall_never_makes_a_deposal_late` is expected to fail.
+**Test.** `false_alarms::a_stall_makes_a_deposal_late_only_if_it_begins_between_the_look_and_the_swap` in `monitor` stages it at 400 moments, of which one is late. `a_stall_never_makes_a_deposal_late`, in `crates/monitor/tests/monitors/false_alarms.rs`, is expected to fail.
 
 **Review.** Somebody else checked the argument, and looked for a way in which the returning holder could cancel the verdict. Its write would queue behind the verdict in the same stall, so the argument holds.
+
+**Cost.** None for what is left, since nothing was changed for it.

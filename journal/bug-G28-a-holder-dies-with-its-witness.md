@@ -12,6 +12,8 @@ The promise is that only an eviction loses such a change, and that only 45 s of 
 Two things made it far likelier and wider than that, and are mended. One rack could have both servers ([230](230-racks.md)). And a node that had worked in three directories locked all their neighbours too ([232](232-intents-for-sweeps-only.md),
 and the case `a_dead_node_locks_no_directory_that_it_never_used`).
 
-**Test.** `witnesses::a_witness_that_has_restarted_says_so_and_only_what_the_client_may_have_written_waits_for_it` in the simulator stages the wait, with a client that does return and loses nothing. `nobody_waits_for_a_client_that_died_with_the_holder_and_its_witness` is expected to fail.
+**Test.** `witnesses::a_witness_that_has_restarted_says_so_and_only_what_the_client_may_have_written_waits_for_it` in the simulator stages the wait, with a client that does return and loses nothing. `nobody_waits_for_a_client_that_died_with_the_holder_and_its_witness`, in `crates/sim/tests/sim/witnesses.rs`, is expected to fail.
 
 **Review.** Somebody else checked the argument. It holds for a client that says nothing to anybody. For one that still reaches a monitor, see [G29](bug-G29-an-appellant-keeps-its-directories-locked.md).
+
+**Cost.** None for what is left, since nothing was changed for it.

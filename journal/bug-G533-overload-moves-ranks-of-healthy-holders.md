@@ -14,8 +14,10 @@ Before G491's mend ([266](266-judging-by-lost-time.md)) one late beacon barred a
 
 **What remains.** If only one rank has work, each server may be tried once an hour. The hour has not been run again.
 No rule can end that. One holder is late and the idle standbys are punctual, both when that holder is ill and when any server would be as late with its work. The beacons are the same until a standby has had the rank.
-A rule that kept the rank in the second case would leave it with the ill holder in the first. `the_only_busy_rank_of_an_overloaded_cluster_stays`, which is expected to fail, feeds the monitors just what `a_holder_that_is_late_alone_is_replaced_within_ten_seconds` does.
+A rule that kept the rank in the second case would leave it with the ill holder in the first. `the_only_busy_rank_of_an_overloaded_cluster_stays` in `crates/monitor/tests/monitors/service.rs`, which is expected to fail, feeds the monitors just what `a_holder_that_is_late_alone_is_replaced_within_ten_seconds` does.
 The same holds for [I13](bug-I13-a-run-of-programs-did-not-count.md).
 
 **Test.** `punctual_standbys_take_no_rank_while_work_makes_most_holders_late` and the three after it, among the monitors' tests.
 The case `overload_on_ceph_marks_no_osd_down_and_calls_no_election` fills every core for ten minutes, so CI does not run it. It is marked as expected to fail until it has passed at that length.
+
+**Cost.** A holder that is late for a reason of its own keeps its rank while most others are late too. Not measured.

@@ -1,6 +1,6 @@
 # G630. At full size, some calls wait for most of a minute with no fault
 
-State: open
+State: open. Two attempts to reproduce it have failed
 
 **How it shows.** 12,000 clients offered 250,000 requests a second on 79 virtual machines, and the balancer split the busy subtrees. The longest waits grew from 3 s to 47 s in ten minutes, while no rank was over 60% busy. No answer was wrong.
 
@@ -23,4 +23,10 @@ So those waits were the network's. The run at full size also went through tunnel
 
 **A wrong guess.** A participant gives up after 100 ms, so readers that answer revokes late seemed able to lease a directory again before each try. In the simulator no rename waited over 10 ms beside three such readers, with or without a mend: a directory that keeps changing is not leased. The mend was not kept.
 
-**Test.** None, since it has not been reproduced.
+**Tried in the simulator** (`crates/sim/tests/sim/splits.rs`). 100 jobs on 40 nodes run the benchmark's step, with skewed choices of references and neighbours, in one subtree that is too busy for one rank. The balancer splits it, and links of the references then cross ranks.
+In 300 s, the longest wait of each ten seconds was 42 to 62 ms after the split, and did not grow. With one trip in 200 delayed by up to 200 ms, it was 0.35 to 0.74 s.
+
+**Test.** `splits::no_call_waits_for_long_after_a_split` bounds every wait by 5 s over 40 s, and `waits_do_not_grow_in_the_minutes_after_a_split` does so for the runs above, by hand. **Both pass, and neither has ever failed, so they do not show this bug or its end.**
+They would catch a protocol that starves a call after a split. They have a three-hundredth of the nodes, four ranks, warm caches, no crowded rank that lets sessions rest, no TCP, no Ceph, no stolen cores and no fault. No test is expected to fail, since nothing here makes it fail.
+
+**Cost.** None, since nothing was changed.

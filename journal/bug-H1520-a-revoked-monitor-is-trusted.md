@@ -1,6 +1,6 @@
 # H1520. A revoked monitor is trusted by all that dial it
 
-State: open
+State: open for a client that has just started, with a proof. The rest is mended
 
 **How it showed.** A monitor was stopped, revoked and started again. The holders reported to it, with their busiest paths, and a client took its rank map.
 

@@ -25,7 +25,7 @@ Closing a connection that renews too early would stop only an attacker who does 
 It destroyed a live node's answered changes on a guess, and needed a weaker promise 18. It was not far-fetched: [G1760](bug-G1760-monitors-refuse-relayed-replays.md), a bug of our own, dropped an honest node's replays on every way.
 A wait that an operator can end is better than a loss that nobody chose.
 
-**Tests,** in `crates/rank/tests/server/censuses.rs`. `a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever` is expected to fail. `a_client_that_never_finishes_joining_is_named_and_not_evicted` fails with that patch.
+**Tests,** in `crates/rank/tests/server/censuses.rs`. `a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever` is expected to fail. `a_client_that_never_finishes_joining_is_named_and_not_evicted` guards against that patch.
 
 **Review.** This was recorded as impossible to mend, and was opened again. The argument holds only while a sign of life can come without any replay, and while such a client gets early replies. Both can be changed:
 - Give a limited credential no early replies. It then has nothing to replay, and any other can remove the whole tree anyway. But each change of each confined or squashed mount would wait for the store, which is worse than this defect.

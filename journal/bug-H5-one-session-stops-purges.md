@@ -24,7 +24,7 @@ Two older tests wanted an eviction, and were replaced. Their deaf client is now 
 
 **What is left.** A confined credential that passes for a deaf node, by speaking unasked or by never renewing, stops its ranks' purges until it is revoked. `status` names its client. It can also delay each seal, by 45 s or until it is revoked, as can a squashed one.
 By reading, one that does answer can keep removed sealed trees outside its path, and files that have moved between ranks or whose directory is on another.
-To tell it from an honest node, the rank would have to remember every token that it gave. Three tests in `censuses` are expected to fail: `a_confined_credential_does_not_delay_a_seal_outside_its_path`,
+To tell it from an honest node, the rank would have to remember every token that it gave. Three tests in `crates/rank/tests/server/censuses.rs` are expected to fail: `a_confined_credential_does_not_delay_a_seal_outside_its_path`,
 `a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more` and `a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question`.
 
 A seal used to pass over a client of which only hellos had arrived for ten minutes, and could overlook a writer: [A1105](bug-A1105-a-seal-passes-over-uncommitted-bytes.md).

@@ -1,7 +1,7 @@
 //! No call of a pipeline waits for long once the balancer has split its subtree.
 //!
-//! This is the load under which [G630](../../../../journal/bug-G630-calls-starve-after-a-split.md) showed, at a hundredth of
-//! its size. It has never shown here, so these tests guard the protocols' fairness and do not prove that bug gone.
+//! This is the load under which [G630](../../../../journal/bug-G630-calls-starve-after-a-split.md) showed, on a far smaller
+//! cluster. It has never shown here, so these tests guard the protocols' fairness and do not prove that bug gone.
 
 use std::{
     collections::{BTreeSet, VecDeque},
