@@ -211,6 +211,11 @@ impl Callers {
         }
     }
 
+    /// Whether other changes are in line for what this plan writes.
+    pub fn is_followed(&self, plan: &Plan) -> bool {
+        self.last_before((Instant::NEVER, <_>::default()), plan).is_some()
+    }
+
     pub fn awaits_answer(&self, change: &ChangeTask) -> bool {
         self.questions.get(&id_of(change)).is_some_and(|question| question.answer.is_none())
     }

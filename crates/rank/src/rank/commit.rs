@@ -210,11 +210,13 @@ impl Rank {
         }
 
         // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
-        let (cacheable, directory) = if early || made_directory.is_some() {
-            self.lease_outcome(no, &request, &outcome, early)
-        } else {
-            <_>::default()
-        };
+        // And the revoke of a lease would make the questions of all those in line void.
+        let (cacheable, directory) =
+            if (early && !self.callers.is_followed(&plan)) || made_directory.is_some() {
+                self.lease_outcome(no, &request, &outcome, early)
+            } else {
+                <_>::default()
+            };
         if matches!(request.change, Change::Make { .. }) {
             tokens::send(
                 &mut self.cx,
