@@ -286,6 +286,25 @@ fn nor_what_a_snapshot_or_a_scan_has_seen() {
     }
 }
 
+/// B2005. The second client is stopped once it has answered, so its change is made only if that answer stays good.
+#[test]
+fn a_change_does_not_make_the_answer_of_the_next_in_line_void() {
+    let (mut scene, file) = with_an_output();
+    let [second, first] = [(); 2].map(|()| add_mortal_client(&mut scene, file, false));
+    (0..3).for_each(|_| scene.promptly(first, chmod(file, 0o755), seconds(5)));
+    let (node, holder) = (scene.clients[first], scene.server(0));
+    let deaf = scene.block(holder, &[node]);
+    scene.begin(first, chmod(file, 0o750));
+    scene.run_for(millis(10));
+    scene.begin(second, chmod(file, 0o700));
+    scene.run_for(millis(30));
+    let stopped = scene.clients[second];
+    scene.inflict(Fault::Pause(stopped));
+    scene.lift(deaf);
+    scene.run_for(seconds(3));
+    assert_eq!(look(&mut scene, file), (true, Some((100, 0o700))));
+}
+
 /// A scan begins during each of its questions.
 #[test]
 fn scans_do_not_starve_a_slow_programs_removal() {
