@@ -328,6 +328,35 @@ fn nor_does_a_mount_whose_first_answer_was_late() {
     kill_client_after(2, true, 0);
 }
 
+/// A1103 is open: a transaction's guard is its locks, and a file's count of links can be read past those.
+#[test]
+#[should_panic(expected = "a killed client's change came after a look")]
+fn nor_does_a_removal_across_ranks_change_a_count_that_has_been_seen() {
+    let (mut scene, file) = with_an_output();
+    let (client, dir) = (add_mortal_client(&mut scene, file, true), scene.dirs[1]);
+    for name in ["second", "third"] {
+        scene.by(B).change(link(file, dir, name));
+    }
+    scene.promptly(client, create(dir, "opens the session"), seconds(5));
+    scene.run_for(seconds(2));
+    let (node, holder) = (scene.clients[client], scene.server(1));
+    let deaf = scene.block(holder, &[node]);
+    scene.begin(client, unlink(dir, "third"));
+    scene.run_for(millis(50));
+    let mute = scene.block(node, &[holder]);
+    scene.lift(deaf);
+    scene.run_for(millis(20));
+    scene.inflict(Fault::Pause(node));
+    let links = |scene: &mut Scene| match scene.by(B).read(Read::GetAttr { node: file }) {
+        Ok(Value::Attr(attr)) => attr.counts.links,
+        other => panic!("it gave {other:?}"),
+    };
+    let seen = links(&mut scene);
+    scene.lift(mute);
+    scene.run_for(seconds(3));
+    promise!(links(&mut scene) == seen, "a killed client's change came after a look");
+}
+
 /// Each of its answers takes a second. A reader that never pauses would void every one.
 #[test]
 fn a_slow_mounts_removal_neither_starves_nor_holds_up_readers_for_long() {
