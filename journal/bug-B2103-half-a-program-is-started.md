@@ -12,7 +12,7 @@ State: partly mended. The rest has a proof or a failed attempt
 
 **Cost.** If a node dies with a program open for writing, that program's starts wait: 45.2 s in one run, where they took about a second. `a_dead_writer_holds_up_a_start_only_briefly` demanded the short wait, which is the bug. It was replaced by `an_evicted_writer_holds_up_no_start`, with the same limit, and by `a_dead_writer_holds_up_a_start_for_under_a_minute`, which is run by hand.
 
-**What is left.** A writer that has been silent for 45 s, by B252's proof. And a silent writer whose file has come to a new holder, by a takeover or a move, since only the old one knew of it.
+**What is left.** A writer that has been silent for 45 s, by B252's proof. And a writer that has yet to reach its file's new holder, after a takeover or a move, since only the old one knew of it. One that is not silent does so within a few trips ([B2106](bug-B2106-a-moved-program-forgets-its-writer.md)).
 
 **Tried and failed** ([the patch](bug-B2103-wait-for-the-absent.patch)). A successor took each session that was not back for a writer of every file. The open case then passed. But with one dead node, the start of a program that this node had never seen took 45.1 s, against 0.6 s. That breaks promise 17 at each loss of a rack.
 A list of written programs in the ledger, like that of [running ones](416-a-list-of-running-files.md), could mend it. That was not built.

@@ -10,11 +10,15 @@
 
 mod unheard;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Ino, Instant,
+    Ino, Instant, RankId,
     lock::HOLDERS_TIME,
     ops::{Change, ProgramUse, Running},
     session::{MAX_PROGRAMS, ToClient},
@@ -28,14 +32,20 @@ use crate::{
     tasks::{Progress, Wait},
 };
 
-pub const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
+pub const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// Then a runner is asked again, since one that has fallen silent cannot withdraw.
-const CONFIRMED_FOR: std::time::Duration = std::time::Duration::from_secs(1);
+const CONFIRMED_FOR: Duration = Duration::from_secs(1);
+/// A client that waits for a rival asks again several times in this time.
+const WAIT_ENDS_AFTER: Duration = Duration::from_secs(1);
+/// Longer than anybody waits for a rival that answers.
+const LONG_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Programs {
     users: BTreeMap<(Ino, ProgramUse, SessionNo), Stage>,
     by_session: BTreeMap<(SessionNo, ProgramUse), BTreeSet<Ino>>,
     unheard: unheard::Unheard,
+    /// From when to when each session has been in somebody's way, without having said that its use goes on.
+    awaited: BTreeMap<SessionNo, Range<Instant>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,7 +60,7 @@ enum Stage {
 impl Programs {
     pub fn new(cx: &Context) -> Programs {
         let unheard = unheard::Unheard::new(cx.now.instant, cx.db.ledger());
-        Programs { users: BTreeMap::new(), by_session: BTreeMap::new(), unheard }
+        Programs { users: BTreeMap::new(), by_session: BTreeMap::new(), unheard, awaited: BTreeMap::new() }
     }
 
     /// A limited credential is believed only of what it could do, so it cannot block a stranger's file.
@@ -72,6 +82,7 @@ impl Programs {
             }
         } else if let Some(stage @ Stage::Asked) = self.users.get_mut(&(file, how, no)) {
             *stage = Stage::Confirmed(cx.now.instant);
+            self.awaited.remove(&no);
         }
     }
 
@@ -113,8 +124,13 @@ impl Programs {
                     .into_iter()
                     .for_each(|conn| cx.send_without_lease(conn, ToClient::ProgramWanted(file, how)));
             }
-            running =
-                running.max(if let Stage::Confirmed(_) = stage { Running::Yes } else { Running::Perhaps });
+            if let Stage::Confirmed(_) = stage {
+                running = Running::Yes;
+            } else {
+                running = running.max(Running::Perhaps);
+                let (now, awaited) = (cx.now.instant, self.awaited.entry(no).or_default());
+                *awaited = if now - awaited.end < WAIT_ENDS_AFTER { awaited.start..now } else { now..now };
+            }
             if let Some(conn) = sessions.welcomed_conn(no).filter(|_| *stage == Stage::Announced) {
                 *stage = Stage::Asked;
                 cx.send_without_lease(conn, ToClient::ProgramWanted(file, how));
@@ -125,10 +141,26 @@ impl Programs {
         running
     }
 
-    fn runners_of(&self, file: Ino) -> impl Iterator<Item = SessionNo> {
-        self.users
-            .range((file, ProgramUse::Run, 0)..=(file, ProgramUse::Run, SessionNo::MAX))
-            .map(|(&(.., no), _)| no)
+    /// In words, a client for whose answer a start or an `open` has long waited. Those ask again and again, so no request shows it.
+    pub fn waits_for(&self, cx: &Context) -> Option<String> {
+        let is_long =
+            |it: &Range<Instant>| it.end - it.start >= LONG_WAIT && cx.now.instant - it.end < WAIT_ENDS_AFTER;
+        let (&no, _) = self.awaited.iter().find(|(_, awaited)| is_long(awaited))?;
+        Some(format!(
+            "{} to say whether it still runs or writes a program that another node wants",
+            cx.name_of(no)
+        ))
+    }
+
+    /// A client announces its uses only to the ranks that it has sessions with, and an idle writer would not come to the new one.
+    pub fn send_writers_after(&self, cx: &mut Context, sessions: &Sessions, file: Ino, to: RankId) {
+        for conn in self.users_of(file, ProgramUse::Write).filter_map(|no| sessions.welcomed_conn(no)) {
+            cx.send_without_lease(conn, ToClient::ProgramMoves(to));
+        }
+    }
+
+    pub fn users_of(&self, file: Ino, how: ProgramUse) -> impl Iterator<Item = SessionNo> {
+        self.users.range((file, how, 0)..=(file, how, SessionNo::MAX)).map(|(&(.., no), _)| no)
     }
 
     /// Whether a change must be refused, since it would alter a program that another session runs. It waits until that is
@@ -156,6 +188,7 @@ impl Programs {
 
     pub fn sweep(&mut self, cx: &mut Context, sessions: &Sessions, absent: &Absent) {
         self.sweep_unheard(cx, sessions, absent);
+        self.awaited.retain(|_, awaited| cx.now.instant - awaited.end < WAIT_ENDS_AFTER);
         let ended = self.by_session.keys().filter(|(no, _)| !cx.db.ledger().sessions.contains_key(no));
         ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(cx, no));
     }

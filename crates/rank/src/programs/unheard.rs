@@ -105,8 +105,11 @@ impl Programs {
         to: RankId,
     ) -> bool {
         let unheard = absent.sessions().iter().copied().filter(|_| self.is_inherited(file));
-        let here: Vec<_> =
-            self.runners_of(file).chain(unheard).filter(|&no| counts(cx, sessions, no)).collect();
+        let here: Vec<_> = self
+            .users_of(file, ProgramUse::Run)
+            .chain(unheard)
+            .filter(|&no| counts(cx, sessions, no))
+            .collect();
         let mut clients: BTreeSet<_> = cx.db.ledger().among(&here).map(|(_, record)| record.client).collect();
         match self.unheard.arrivals.get(&file) {
             Some(Arrival { awaited: Some(awaited), .. }) => clients.extend(awaited),
@@ -194,7 +197,7 @@ impl Programs {
             .filter(|&(&file, &since)| now - since >= EVICT_AFTER && !self.is_inherited(file));
         for file in due.map(|(&file, _)| file).collect::<Vec<_>>() {
             self.unheard.idle.remove(&file);
-            let runners = self.runners_of(file).next().map(|_| Runners::Here);
+            let runners = self.users_of(file, ProgramUse::Run).next().map(|_| Runners::Here);
             if cx.db.ledger().programs.get(&file) != runners.as_ref() {
                 cx.db.commit_unhurried([], [Edit::Program(file, runners)]);
             }

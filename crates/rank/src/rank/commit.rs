@@ -8,7 +8,7 @@ use rankfs_namespace::{
 use rankfs_proto::{
     Ino, Kind, RankId, TxnId,
     machine::Conn,
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, ProgramUse},
     probe::Breach,
     session::{Request, RequestId, ToClient},
 };
@@ -56,11 +56,13 @@ impl Rank {
         let mut may = true;
         for (key, value) in &plan.local.writes {
             if let &Key::Inode(file) = key
-                && cx.db.ledger().programs.contains_key(&file)
+                && let is_listed = cx.db.ledger().programs.contains_key(&file)
+                && (is_listed || programs.users_of(file, ProgramUse::Write).next().is_some())
                 && let Some(Place::Moved { to, .. }) = value.as_deref().and_then(rows::decode)
                 && txns.is_up(to)
             {
-                may &= programs.may_leave(cx, (sessions, coherence.absent()), txns, file, to);
+                programs.send_writers_after(cx, sessions, file, to);
+                may &= !is_listed || programs.may_leave(cx, (sessions, coherence.absent()), txns, file, to);
             }
         }
         may

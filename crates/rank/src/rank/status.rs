@@ -151,6 +151,7 @@ impl Rank {
         waits.extend(self.absent_carriers());
         waits.extend(self.cx.quarantine.put_off(self.cx.now.instant));
         waits.extend(self.longest_block());
+        waits.extend(self.programs.waits_for(&self.cx));
         waits.extend(self.upkeep.contacts.silent_clients(&self.cx));
         waits.extend(self.background.drain_waits_for(&self.cx));
         waits.extend(self.background.migration_waits_for(&self.cx));

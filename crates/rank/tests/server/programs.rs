@@ -111,6 +111,25 @@ fn a_confined_credential_blocks_only_what_it_could_read() {
     }
 }
 
+#[test]
+fn the_status_names_a_silent_rival_while_somebody_waits_for_it() {
+    let (mut rig, writer, runner) = rig();
+    rig.say(runner, RUNS);
+    let mut is_named_after = |seconds: u32, asks: bool| {
+        for _ in 0..2 * seconds {
+            rig.order("old", 1, |_| {});
+            rig.run(400);
+            assert!(!asks || is_running(&mut rig, writer));
+        }
+        let waits = &rig.beacons.last().unwrap().status.as_ref().unwrap().waiting_for;
+        waits.iter().any(|it| it.starts_with("client ") && it.contains("a program"))
+    };
+    assert_eq!(
+        [is_named_after(2, true), is_named_after(6, true), is_named_after(4, false)],
+        [false, true, false]
+    );
+}
+
 /// It cannot reach the holder, and lives.
 #[test]
 fn a_runner_that_a_monitor_vouches_for_keeps_its_program_busy() {
