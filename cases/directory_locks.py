@@ -8,9 +8,12 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from locks import end, opened, outcome, start
 from rig import case, expected_to_fail
+
+FOR_LISTING = os.O_DIRECTORY | os.O_NONBLOCK
 
 
 @case("C14")
@@ -141,6 +144,42 @@ def a_lock_through_opendir_excludes_other_nodes(cluster, a, b):
         return opendir(path)
 
     return list_under_the_lock(a, b, open_among_others)
+
+
+@case("C2055")
+def a_lock_through_a_second_listing_is_not_taken_for_the_firsts(cluster, a, b):
+    """The holder is a new program, since it must have few descriptors however many cases are running."""
+    program = f"""if 1:
+        import fcntl, os
+        os.listdir(older := os.open(".", {FOR_LISTING}))
+        directory = os.open(".", {FOR_LISTING})
+        os.fstat(older), fcntl.flock(directory, fcntl.LOCK_EX)
+        os.mkdir("first"), print(flush=True), input(), os.mkdir("last")"""
+
+    def list_it():
+        fcntl.flock(*opened(b), fcntl.LOCK_EX)
+        said.put(sorted(os.listdir(b)))
+
+    holder = subprocess.Popen([sys.executable, "-Ic", program], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert holder.stdout.readline()
+    said = multiprocessing.Queue()
+    start(list_it).join(2)
+    holder.communicate(b"\n")
+    return (names := said.get(timeout=120)) == ["first", "last"], f"the other job listed {names}"
+
+
+@case("C2055")
+def a_listing_costs_no_search_of_thousands_of_descriptors(cluster, a, _):
+    def reads_by_the_mount():
+        return int(Path(f"/proc/{cluster.mounts[a].pid}/io").read_text().split("syscr:")[1].split()[0])
+
+    descriptors, listings = [os.open("/dev/null", os.O_RDONLY) for _ in range(3000)], 10
+    before = reads_by_the_mount()
+    for _ in range(listings):
+        directory = os.open(a, FOR_LISTING)
+        a.stat(), os.close(directory)
+    reads = (reads_by_the_mount() - before) // listings
+    return reads < len(descriptors) // 2, f"the mount made {reads} reads for each"
 
 
 @case("C14")

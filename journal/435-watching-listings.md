@@ -8,8 +8,9 @@
 | One read of `/proc/locks` for each request | Measured, and not built. With 190 locks on the machine a read took 0.3 to 10 ms, and with 5,000 it took 1.2 to 7.1 s, at a load of 130. The kernel starts again from the top for each page, and holds up all other locks meanwhile. It also skips lines while locks come and go, which would pass for "no lock" |
 | Watch it until its first listing | **Chosen.** A program that wants a lock takes it before it lists. A walker lists at once, and pays for two looks |
 
-Three things keep that cheap.
+Four things keep that cheap.
 - `opendir` goes on to an `fstat`, whose first argument is the new descriptor. So the job's other descriptors are not searched, which for thousands would take as many reads at each `opendir`.
+- Where that has shown no descriptor, only a process with at most 64 is searched ([C2055](bug-C2055-listings-are-slow-beside-many-descriptors.md)).
 - The opener's own requests look at it on the thread that read them.
 - A process has at most 16 such openings watched. And a mount that may not trace watches none, since it would have to read `/proc/locks`.
 

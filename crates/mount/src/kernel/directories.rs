@@ -56,6 +56,10 @@ impl Kernel {
         self.inodes.directories.lock().note_opening(id);
     }
 
+    pub fn is_open_only_once(&self, dir: Ino) -> bool {
+        self.inodes.directories.lock().openings.get(&dir).is_some_and(|ids| ids.len() == 1)
+    }
+
     pub fn note_directory_release(&self, id: INodeNo) {
         self.inodes.directories.lock().note_release(id);
     }

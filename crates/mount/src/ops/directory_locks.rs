@@ -178,9 +178,18 @@ impl Watched {
     ) -> Known<Option<(Descriptor, LockMode)>> {
         let mut descriptors = self.descriptors.lock().clone();
         if descriptors.is_empty() || !descriptors.iter().all(|&it| look.leads_to(it, ino) == Ok(true)) {
-            descriptors = look.descriptors_of(self.opener.id().unwrap_or(caller), ino)?;
+            // Listings come and go all the time, and each has moments with no descriptor. A long search would be made for each.
+            let mut search = |pid| match self.lister {
+                Some(_) if !look.has_few_descriptors(pid)? => Ok(Vec::new()),
+                _ => look.descriptors_of(pid, ino),
+            };
+            descriptors = search(self.opener.id().unwrap_or(caller))?;
             if descriptors.is_empty() {
-                descriptors = look.descriptors_of(caller, ino)?;
+                descriptors = search(caller)?;
+            }
+            if descriptors.is_empty() && self.lister.is_some() {
+                // Its opener may have shown it meanwhile.
+                return Ok(None);
             }
             self.descriptors.lock().clone_from(&descriptors);
         }
@@ -295,13 +304,15 @@ impl Call {
         if !watched.iter().any(|it| is_own(it)) || process::has_no_code(self.pid) != Ok(false) {
             return;
         }
+        let (kernel, mut look) = (&self.mount.kernel, Look::default());
         if let Some(new) = watched.iter().find(|it| is_own(it) && it.descriptors.lock().is_empty())
             && let Some(opener) = new.opener.id()
+            // It could be another opening's, so a search is better where that is cheap.
+            && (kernel.is_open_only_once(new.dir.ino) || look.has_few_descriptors(opener) == Ok(false))
             && let Ok(descriptor) = Descriptor::being_read(opener, self.pid).await
         {
             *new.descriptors.lock() = vec![descriptor];
         }
-        let (kernel, mut look) = (&self.mount.kernel, Look::default());
         let mut is_unlocked = |it: &Watched| {
             let [descriptor] = it.descriptors.lock()[..] else { return false };
             let shown = kernel.id(it.dir.ino);

@@ -19,6 +19,9 @@ use super::{
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
 const MAX_KEPT: usize = 256;
+const FEW_DESCRIPTORS: usize = 64;
+/// A shell's children have room for this many, since it keeps a descriptor at the top.
+const SMALL_TABLE: usize = 256;
 
 pub fn threads(pid: u32) -> Known<Vec<u32>> {
     numbers_in(pid, "task")
@@ -131,9 +134,18 @@ impl Look {
         }
     }
 
+    /// What this costs does not grow with their number.
+    pub fn has_few_descriptors(&mut self, pid: u32) -> Known<bool> {
+        let room = field(&read(living_thread(pid)?, "status")?, "FDSize:").parse().unwrap_or(0);
+        Ok(room <= SMALL_TABLE && !self.table(pid).is_ok_and(|all| all.len() > FEW_DESCRIPTORS))
+    }
+
+    fn table(&mut self, pid: u32) -> Known<Vec<Descriptor>> {
+        self.tables.entry(pid).or_insert_with(|| descriptors(living_thread(pid)?)).clone()
+    }
+
     pub fn descriptors_of(&mut self, pid: u32, ino: u64) -> Known<Vec<Descriptor>> {
-        let all = self.tables.entry(pid).or_insert_with(|| descriptors(living_thread(pid)?)).clone();
-        let found = all.and_then(|all| {
+        let found = self.table(pid).and_then(|all| {
             all.into_iter()
                 .filter_map(|it| self.leads_to(it, ino).map(|does| does.then_some(it)).transpose())
                 .collect()
