@@ -23,6 +23,7 @@ Four things keep that cheap.
 | Open 3,000 listings, read from each, and keep them | 2.46, 0.64, 0.78 | 0.98, 1.14, 1.01 |
 | Open 3,000, read from none, and `stat` 500 times | 0.40, 0.48, 0.55 | 2.94, 2.16, 2.39 |
 
+With C2055's mend, at a load of 60 to 100, `ls -lR` took 0.52, 0.46 and 0.45 s against 0.37, 0.41 and 0.59, and `du` 0.22, 0.30 and 0.20 against 0.21, 0.15 and 0.24. The last row was 3.3 to 3.9 s against 0.4 to 0.5.
 A first form made its looks on another thread. `du` then took 0.35, 0.50 and 0.28 s, and the last row 4.3 to 4.9.
 
 **What is left.** A descriptor that is listed first and locked later. The kernel shows that lock only in that descriptor's own file and in `/proc/locks`, so the first two rows are all the ways that there are.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** For a listing, only a process with at most 64 descriptors is searched. And such a process is searched, not believed, if the directory is open twice (`mount/src/ops/directory_locks.rs`).
 
-**Cost.** In a process with more, a lock is noticed only on the very descriptor that the opener has first given to `fstat` or listed. glibc's `opendir` does that. The rest belongs to [C14](bug-C14-directory-flock-is-local.md). Those 100 listings took 0.11, 0.18 and 0.12 s with no, 100 and 1,000 descriptors, in one run on a busy machine.
+**Cost.** In a process with more, a lock is noticed only on the very descriptor that the opener has first given to `fstat` or listed. glibc's `opendir` does that. The rest belongs to [C14](bug-C14-directory-flock-is-local.md). Those 100 listings took 0.14, 0.19 and 0.10 s with no, 100 and 1,000 descriptors, in one run on a busy machine.
 
-**Test.** `a_listing_costs_no_search_of_thousands_of_descriptors` went from 9,961 reads for each listing to 34. `a_lock_through_a_second_listing_is_not_taken_for_the_firsts` also fails without the mend.
+**Test.** `a_listing_costs_no_search_of_thousands_of_descriptors` went from 9,961 reads for each listing to 44. `a_lock_through_a_second_listing_is_not_taken_for_the_firsts` also fails without the mend.
