@@ -102,7 +102,7 @@ def a_killed_mounts_truncation_spares_a_file_that_was_seen_whole_since(cluster, 
     firewall(f"tcp sport {{ {ports} }} drop\nmeta skgid {GROUP} meta l4proto tcp drop")
     is_cut.set()
     await_call(job)
-    assert any(connections_of(cluster.mounts[node]).values()), "nothing is on its way"
+    assert soon(lambda: any(connections_of(cluster.mounts[node]).values())), "nothing is on its way"
     cluster.mounts[node].kill()
     job.join(120)
     assert job.exitcode == 0 and (b / "out").stat().st_size == 100
