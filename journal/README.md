@@ -293,7 +293,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 391 [Another record of `938540b6` under faults](391-a-record-of-the-release.md)
 - 392 [A check of the changed tests](392-a-check-of-the-changed-tests.md)
 - 425 [Following the testers' leads](425-following-the-leads.md)
-- 427 [What the mends cost, all together](427-what-the-mends-cost.md)
+- 427 [What the mends cost](427-what-the-mends-cost.md)
 - 428 [A record of `342b921d` under faults](428-a-record-after-the-first-mends.md)
 - 426 [A run of the tests that CI leaves out](426-the-tests-that-are-run-by-hand.md)
 - 429 [A second check of the changed tests](429-a-second-check-of-the-changed-tests.md)
