@@ -1,6 +1,6 @@
 # A1103. The last change of a killed library program, or of a killed mount, can be made after its job has gone
 
-State: partly mended. The rest is open, with a proof
+State: partly mended. Of the three rests, the one that can lose data has a proof, and the others have had no attempt
 
 **Found by.** The model that gave changes their [deadlines](350-a-change-expires.md), in the simulator. Another showed the loss on real processes.
 
@@ -26,7 +26,7 @@ These are microseconds a call through a mount, in three runs of 1,000 calls each
 **What is left.**
 - *A mount whose first answer did not count,* since it took over 200 ms while somebody waited, or since somebody cached the old state meanwhile. Its next answer promises to keep the job, and if it is killed just then, the change can still land for 2 s, or 34 s on a slow link. The same holds for its append to a shared log.
 - *Counts, in a removal across ranks.* A tester (a model) saw the old link count and the directory's old mtime after a kill, and the `unlink` then landed, in 2 of 10 kills. A transaction's locks do not keep readers from counts, as a guard does. Names were never wrong. It came too late for an attempt. `callers::nor_does_a_removal_across_ranks_change_a_count_that_has_been_seen` is expected to fail.
-- *A new name,* by `mkdir`, `creat` or `link`, can appear for as long. It replaces nothing. Confirming those would end that, at a second trip for every new file, and was not built.
+- *A new name,* by `mkdir`, `creat` or `link`, can appear for as long. It replaces nothing. Confirming those would end that, at a second trip for every new file, and was not built. `callers::nor_does_a_name_appear_that_was_seen_to_be_free` is expected to fail.
 
 **Why the first cannot be mended.** Take a live mount whose answers need a second, and a reader that never pauses. The reader may not be held up for that long, and the change must be made in the end. So it is made although somebody has read the old state since the mount last spoke. The rank has then had just the same messages as if the mount had been killed as it spoke, and the reader were the rerun.
 The library takes the other side, and holds its readers up for as long as 6.4 s. That was tried for mounts too, with appends, and undone ([350](350-a-change-expires.md#a-wrong-guess)).

@@ -357,6 +357,22 @@ fn nor_does_a_removal_across_ranks_change_a_count_that_has_been_seen() {
     promise!(links(&mut scene) == seen, "a killed client's change came after a look");
 }
 
+/// A1103 is open: what replaces nothing is not confirmed.
+#[test]
+#[should_panic(expected = "a killed client's change came after a look")]
+fn nor_does_a_name_appear_that_was_seen_to_be_free() {
+    let (mut scene, file) = with_an_output();
+    let (client, dir) = (add_mortal_client(&mut scene, file, true), scene.dirs[0]);
+    let (node, holder) = (scene.clients[client], scene.server(0));
+    let mute = scene.block(node, &[holder]);
+    scene.begin(client, create(dir, "new"));
+    scene.inflict(Fault::Pause(node));
+    assert!(!scene.exists(B, dir, "new"));
+    scene.lift(mute);
+    scene.run_for(seconds(3));
+    promise!(!scene.exists(B, dir, "new"), "a killed client's change came after a look");
+}
+
 /// Each of its answers takes a second. A reader that never pauses would void every one.
 #[test]
 fn a_slow_mounts_removal_neither_starves_nor_holds_up_readers_for_long() {
