@@ -1,5 +1,6 @@
 """What is left of the page cache's bugs. Each entry in the journal says why, and each case is expected to fail."""
 
+import ctypes
 import fcntl
 import mmap
 import multiprocessing
@@ -168,3 +169,17 @@ def a_log_that_another_node_empties_stays_within_the_limit_on_a_files_size(clust
     script = f"ulimit -f 100; exec 3>> {a}/log; for i in 1 2 3; do printf %040000d 1 >&3; : > {b}/log; done"
     status = subprocess.run(["bash", "-c", script], stderr=subprocess.DEVNULL, check=False).returncode
     return status == 0, f"the job ended with {status}"
+
+
+@case("B2006")
+@expected_to_fail
+def a_short_append_from_a_mapping_is_seen_by_its_writer(cluster, a, b):
+    """The buffer runs past the end of the mapped file, just where the kernel cuts the call."""
+    (a / "source").write_bytes(b"s" * MIB)
+    libc, source = ctypes.CDLL(None), os.open(a / "source", os.O_RDONLY)
+    libc.mmap.restype = ctypes.c_void_p
+    at = libc.mmap(None, ctypes.c_size_t(2 * MIB), mmap.PROT_READ, mmap.MAP_SHARED, source, ctypes.c_long(0))
+    log = os.open(a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    written = libc.write(log, ctypes.c_void_p(at + 100), ctypes.c_size_t(MIB))
+    size = os.fstat(log).st_size
+    return size == written, f"{written} bytes were appended, and the size is {size}"
