@@ -16,6 +16,10 @@ Each refusal named its cause. Those of the settings are not TOML, or have a wron
 ## Deposits, and what a retired rank has left
 These had been only garbled or missing, in a stopped cluster. `cases/salvage.py` now damages the deposits, and a retired rank's manifest, table and pack, in all five ways and by silence, serving and stopped, under its one judge. `cases/aftermath.py` does so to deposits that hold a dead client's synced change.
 
+The six cases of `cases/rot.py`, which spoil the disks of real OSDs under replicated and erasure-coded pools, all passed by hand at `e52a2576`.
+
+One of the new cases failed once in five runs: a serving holder had swept its deposits, so the bad sectors lay in an old version. It now aims at the newest, and passed five times more.
+
 A wrong guess: the first case damaged a retired rank's newest table, and the repair found nothing. That is right, since no snapshot has that table.
 
 ## A report of lost attributes that seemed false
