@@ -192,7 +192,8 @@ static int held;
 static int wait_through(int file, int flags, void (*handler)(int)) {
     struct sigaction action = {};
     action.sa_handler = handler, action.sa_flags = flags, sigaction(SIGUSR1, &action, 0);
-    std::thread([thread = pthread_self()] { sleep(2), pthread_kill(thread, SIGUSR1); }).detach();
+    // Linux gives a signal for the process to its first thread, unless that blocks it.
+    std::thread([] { sleep(3), kill(getpid(), SIGUSR1); }).detach();
     return rankfs_flock(fs, file, LOCK_EX);
 }
 int main(int, char **words) {

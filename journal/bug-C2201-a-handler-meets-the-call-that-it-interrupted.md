@@ -9,7 +9,7 @@ State: mended
 **Cause.** A handler could run between two steps of a call. That call then had turns and locks which the handler's call waited for. It could also land in tokio's own code, which had a cell borrowed or a mutex taken.
 
 **Mend.** As in the kernel, and as through a mount, no handler runs amid a call (`capi/src/interruptions.rs`). After 50 ms the signals that have no handler are let through, so a program that waits can still be ended or stopped.
-Only a wait for a lock lets handlers run. It goes on as a task of the library's threads, and its caller takes signals every 50 ms, at a point where it holds nothing.
+Only a wait for a lock lets handlers run. It goes on as a task of the library's threads, and its caller sleeps on a futex, where it holds nothing.
 
 **Rejected, on paper.** Every long call could go on in another thread while the handler runs. But an exit handler may free the buffer that such a write is still reading, or the client itself. A lock's task has neither.
 

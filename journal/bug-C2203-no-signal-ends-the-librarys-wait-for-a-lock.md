@@ -8,7 +8,9 @@ State: mended
 
 **Cause.** The library never gave a wait up.
 
-**Mend.** The waiting thread sees each signal before it takes it ([C2201](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md)). If its handler lacks `SA_RESTART`, the wait is withdrawn as a mount's is, and gives EINTR.
+**Mend.** The waiting thread sleeps on a futex with the program's own mask ([C2201](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md)). If a signal ends that with EINTR, or one that would have has come in the call's first 50 ms, the wait is withdrawn as a mount's is, and gives EINTR.
+
+**Tried and failed.** At first the thread kept signals blocked, and looked for pending ones every 50 ms. A second tester showed that in a program with two threads the alarm then went to the other.
 
 **Cost.** A program with such a handler must expect EINTR, as from flock(2). The changelog says so.
 

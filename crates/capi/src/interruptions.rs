@@ -5,8 +5,10 @@
 
 use std::{
     ffi::c_int,
+    io,
     mem::{MaybeUninit, zeroed},
     ptr::null,
+    sync::atomic::{AtomicU32, Ordering::SeqCst},
 };
 
 use libc::sigset_t;
@@ -52,8 +54,14 @@ impl Deferral {
         wait()
     }
 
-    /// Takes the signals that have come. Says whether any of them would make a system call give EINTR.
-    pub fn deliver(&self) -> bool {
+    /// Lets handlers run until the bell has rung, or until one makes system calls give EINTR, and says if one has.
+    pub fn is_interrupted_before(&self, bell: &Bell) -> bool {
+        let was_interrupted = self.has_deferred_an_interruption();
+        let _restored = Deferral { programs_mask: change_mask(libc::SIG_SETMASK, &self.programs_mask) };
+        was_interrupted || bell.wait_is_interrupted()
+    }
+
+    fn has_deferred_an_interruption(&self) -> bool {
         // SAFETY: zeros are an empty set, which the call fills.
         let pending = unsafe {
             let mut pending = zeroed();
@@ -64,15 +72,37 @@ impl Deferral {
         let has = |set: &sigset_t, signal: c_int| unsafe { libc::sigismember(set, signal) == 1 };
         let is_due = |signal: &c_int| has(&pending, *signal) && !has(&self.programs_mask, *signal);
         let mut handlers = (1..=libc::SIGRTMAX()).filter(is_due).filter_map(handler_of);
-        let interrupts = handlers.any(|handler| handler.sa_flags & libc::SA_RESTART == 0);
-        drop(Deferral { programs_mask: change_mask(libc::SIG_SETMASK, &self.programs_mask) });
-        interrupts
+        handlers.any(|handler| handler.sa_flags & libc::SA_RESTART == 0)
     }
 }
 
 impl Drop for Deferral {
     fn drop(&mut self) {
         change_mask(libc::SIG_SETMASK, &self.programs_mask);
+    }
+}
+
+/// A futex, since the kernel ends or restarts a wait for that just as it does one for a lock.
+#[derive(Default)]
+pub struct Bell(AtomicU32);
+
+impl Bell {
+    pub fn ring(&self) {
+        self.0.store(1, SeqCst);
+        self.futex(libc::FUTEX_WAKE, 1);
+    }
+
+    pub fn has_rung(&self) -> bool {
+        self.0.load(SeqCst) == 1
+    }
+
+    fn wait_is_interrupted(&self) -> bool {
+        self.futex(libc::FUTEX_WAIT, 0) < 0 && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+    }
+
+    fn futex(&self, operation: c_int, value: u32) -> libc::c_long {
+        // SAFETY: the word outlives the call, which has no timeout.
+        unsafe { libc::syscall(libc::SYS_futex, self.0.as_ptr(), operation, value, null::<libc::timespec>()) }
     }
 }
 

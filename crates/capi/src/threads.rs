@@ -20,7 +20,7 @@ use rankfs_net::{PerProcess, Spinner, Threads, room};
 use rankfs_proto::probe::Breach;
 use tokio::{runtime::Handle, time::timeout};
 
-use crate::interruptions::{Deferral, without_signals};
+use crate::interruptions::{Bell, Deferral, without_signals};
 
 const CORES_PER_READER: usize = 4;
 const MAX_READERS: usize = 8;
@@ -83,13 +83,13 @@ pub fn run_beside_handlers<T: Send + 'static>(
     if let Ok(outcome) = run(async { timeout(LONGEST_DEFERRAL, &mut call).await }) {
         return outcome;
     }
-    let mut task = BACKGROUND.get().spawn(call);
-    loop {
-        is_interrupted.fetch_or(deferral.deliver(), Relaxed);
-        if let Ok(outcome) = run(async { timeout(LONGEST_DEFERRAL, &mut task).await }) {
-            return outcome.expect("a call does not panic");
-        }
+    let bell = Arc::new(Bell::default());
+    let ringer = bell.clone();
+    let task = BACKGROUND.get().spawn(call.inspect(move |_| ringer.ring()));
+    while !bell.has_rung() {
+        is_interrupted.fetch_or(deferral.is_interrupted_before(&bell), Relaxed);
     }
+    run(task).expect("a call does not panic")
 }
 
 struct SendCall<F>(F);
