@@ -185,6 +185,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
 - 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
 - 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
+- 435 [Watching listings for locks](435-watching-listings.md)
 
 ## Seals, snapshots and repair
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
@@ -297,6 +298,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 428 [A record of `342b921d` under faults](428-a-record-after-the-first-mends.md)
 - 426 [A run of the tests that CI leaves out](426-the-tests-that-are-run-by-hand.md)
 - 429 [A second check of the changed tests](429-a-second-check-of-the-changed-tests.md)
+- 431 [A second look at the proofs](431-a-second-look-at-the-proofs.md)
+- 436 [Checking the timers that were called harmless](436-checking-the-harmless-timers.md)
+- 443 [Untidy files, the last kinds of damage, and the pipeline through faults](443-untidy-files-and-the-last-kinds-of-damage.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -335,7 +339,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A29 | [A file that is bound into a container vanishes after it is replaced](bug-A29-bound-file-vanishes.md) | mended |
 | A30 | [Later appends land after a lost one](bug-A30-later-appends-land-after-a-lost-one.md) | mended |
 | A31 | [A client is never told of its eviction by a rank that has since retired](bug-A31-eviction-by-a-retired-rank.md) | mended |
-| A32 | [A writer that was overtaken 16 times sends its change with no condition](bug-A32-overtaken-writer-drops-its-condition.md) | mended |
+| A32 | [A writer that was overtaken 16 times sends its change with no condition](bug-A32-overtaken-writer-drops-its-condition.md) | **mended, but for a library program on a link with over 6.4 s a trip** |
 | A33 | [An unmount drops a killed job's writes after a minute of outage](bug-A33-unmount-drops-a-backlog.md) | mended |
 | A34 | [`mount -a` fails once rankfs is mounted](bug-A34-mount-a-fails-the-second-time.md) | mended |
 | A35 | [`rankfs down` says nothing of a mount's lost changes](bug-A35-down-is-silent-about-a-loss.md) | mended |
@@ -388,7 +392,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
 | A123 | [The simulator's judge of contents fails a read that is rightly refused to its job](bug-A123-the-judge-of-contents-knows-no-refused-read.md) | mended |
 | A124 | [A lost truncation fails another job's reads for good](bug-A124-a-lost-truncation-fails-a-strangers-reads.md) | mended |
-| A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **mended, but for a limit** |
+| A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **partly mended** |
 | A141 | [A stranger loses its writes to the lock of a job that wrote long before](bug-A141-a-stranger-loses-writes-to-an-old-writers-lock.md) | mended |
 | A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | mended |
 | A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | mended |
@@ -420,7 +424,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |
 | A422 | [An exit or an unlock does not wait for a mapping's held stores](bug-A422-an-exit-does-not-wait-for-held-stores.md) | mended |
 | A423 | [A write by io_uring waits for room, so `program; rm output` hangs](bug-A423-io-uring-waits-for-room.md) | mended |
-| A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | **mended. It was in no release** |
+| A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | mended |
 | A570 | [`find --delete` removes an open FIFO and a listening socket](bug-A570-an-open-fifo-is-expired.md) | mended |
 | A650 | [`find --delete` removes a file that a job opens just then](bug-A650-a-purge-takes-a-file-that-is-being-opened.md) | mended |
 | A1000 | [What io_uring writes by a direct descriptor is not saved by its close](bug-A1000-a-rings-own-descriptor-saves-nothing.md) | mended |
@@ -433,7 +437,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1100 | [A drain takes an open `O_TMPFILE` file from its job](bug-A1100-a-drain-takes-an-open-tmpfile.md) | mended |
 | A1101 | [An eviction takes an open file that has no name, and its node goes on](bug-A1101-an-eviction-takes-an-open-file.md) | mended |
 | A1102 | [After a full store, a job that has gone overwrites its rerun's synced output](bug-A1102-held-bytes-cover-a-rerun.md) | mended |
-| A1103 | [A killed library program's last change can be made after it has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **partly mended** |
+| A1103 | [The last change of a killed library program, or of a killed mount, can be made after its job has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **partly mended** |
 | A1104 | [A killed process's `close` is never run if its job has a directory open](bug-A1104-a-killed-workers-close-is-never-run.md) | mended |
 | A1105 | [A seal passes over uncommitted bytes](bug-A1105-a-seal-passes-over-uncommitted-bytes.md) | mended |
 | A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | mended |
@@ -456,6 +460,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1708 | [The helper's rename of a bound entry replaces a synced file](bug-A1708-the-helpers-rename-reaches-a-rank.md) | mended |
 | A1806 | [A loss of power takes synced files from a local store on ext4 without a journal](bug-A1806-a-loss-of-power-takes-a-new-object.md) | mended |
 | A1808 | [The backup after a repair frees the live blocks of a rank that has come and gone](bug-A1808-a-slow-backup-frees-live-blocks.md) | mended |
+| A2155 | [A new local store on ext4 without a journal does not outlast a loss of power](bug-A2155-a-new-stores-folders-are-not-synced.md) | mended |
+| A2160 | [After a repair, a purge forgets that clients have gone](bug-A2160-a-repair-forgets-that-clients-have-gone.md) | mended |
+| A2200 | [A mount that starts on a busy node is slow for good](bug-A2200-a-slow-start-makes-a-mount-slow-for-good.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -489,7 +496,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
 | B28 | [A stopped helper hangs opens](bug-B28-a-stopped-helper.md) | mended |
 | B29 | [A mount that is killed while it drops a page or a name never exits](bug-B29-a-killed-mount-stays.md) | **partly mended** |
-| B30 | [A killed job with dirty mapped pages stays while its rank is down](bug-B30-a-job-with-dirty-pages-stays.md) | **open** |
+| B30 | [A killed job with dirty mapped pages stays while its rank is down](bug-B30-a-job-with-dirty-pages-stays.md) | **open, with a proof for a file that has several mappers and a failed attempt for one that has one** |
 | B31 | [`statfs` ends following, unseen callers wait, and followers undo a `taskset`](bug-B31-three-defects-of-followers.md) | mended |
 | B32 | [A read into a mapping is lost if that has moved, or another user opened it](bug-B32-the-mount-overlooks-a-mapping.md) | mended |
 | B33 | [On a mount that cannot see its callers, a failed write can still truncate the file](bug-B33-an-old-look-lets-a-write-truncate.md) | mended |
@@ -537,7 +544,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
-| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open for a silent node, with a proof. The rest is mended** |
+| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open for a silent node, with a proof** |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | **partly mended** |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
@@ -576,6 +583,16 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1600 | [Before Linux 6.16, a killed job's stores land on top of its rerun's](bug-B1600-a-killed-jobs-stores-cover-its-rerun.md) | mended |
 | B1601 | [A read hangs for minutes beside two truncations](bug-B1601-a-read-hangs-beside-two-truncations.md) | mended |
 | B1652 | [A grant does not renew a file that another user opened for the job](bug-B1652-a-grant-skips-another-users-opening.md) | mended |
+| B2000 | [The simulator's judge of contents refuses an error that is promised](bug-B2000-the-judge-of-contents-does-not-know-held-bytes.md) | mended |
+| B2001 | [Bytes are lost, a fault hangs, or stores stay unseen, if jobs use a bind and the mount's top is read-only or gone](bug-B2001-the-helper-cannot-reach-a-file-through-a-bind.md) | mended |
+| B2002 | [A confirmed truncation is asked about hundreds of times beside another node's](bug-B2002-a-confirmed-truncation-is-asked-about-hundreds-of-times.md) | mended |
+| B2003 | [An append from the file's own mapping hangs](bug-B2003-an-append-from-the-files-own-mapping-hangs.md) | mended |
+| B2004 | [A killed helper is not replaced while one of its threads waits](bug-B2004-a-killed-helper-is-not-replaced.md) | mended |
+| B2005 | [Thousands of confirmed changes of one file all but stop](bug-B2005-confirmed-changes-of-one-file-go-one-at-a-time.md) | mended |
+| B2006 | [A short append from a mapping is seen 0.1 s late, even by its writer](bug-B2006-a-short-append-from-a-mapping-is-seen-late.md) | **open** |
+| B2103 | [Half a program is started while its writer's node is silent](bug-B2103-half-a-program-is-started.md) | **partly mended** |
+| B2105 | [A running program is overwritten though the monitors vouch for its node](bug-B2105-an-appellants-program-is-overwritten.md) | mended |
+| B2106 | [A program that moves to another rank is started beside its live writer](bug-B2106-a-moved-program-forgets-its-writer.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -714,7 +731,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1519 | [Under a read-only credential, the library gives EROFS for a name that exists](bug-C1519-erofs-for-a-name-that-exists.md) | mended |
 | C1650 | [The library's unlock succeeds though another file's bytes stay held](bug-C1650-the-librarys-unlock-hides-held-bytes.md) | mended |
 | C1651 | [A refused upgrade of an `flock` keeps the shared lock](bug-C1651-a-refused-upgrade-keeps-its-shared-lock.md) | mended |
-| C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | **partly mended** |
+| C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | mended |
 | C1703 | [With `metacopy`, an overlay's `open` clears set-id bits](bug-C1703-an-open-with-metacopy-clears-set-id-bits.md) | mended |
 | C1704 | [An overlay's user is refused by the lower directory's mode](bug-C1704-an-overlays-user-is-refused-by-the-lower-directory.md) | mended |
 | C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | **partly mended** |
@@ -722,6 +739,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1900 | [The C library aborts a program that is short of descriptors](bug-C1900-a-program-short-of-descriptors-is-aborted.md) | mended |
 | C1905 | [The C library's threads take the program's signals, and a cancellation aborts it](bug-C1905-the-librarys-threads-take-signals.md) | mended |
 | C1907 | [A call of the C library in a signal's handler aborts the program](bug-C1907-a-call-in-a-signals-handler-aborts.md) | mended |
+| C2050 | [A seek finds a file's old end while the helper is late](bug-C2050-a-seek-finds-an-old-end.md) | mended |
+| C2051 | [`df` ignores a quota while its rank is silent](bug-C2051-df-ignores-a-quota.md) | mended |
+| C2054 | [`..` leads to the old parent when only a bind of the mount is left](bug-C2054-dot-dot-is-old-when-only-a-bind-is-left.md) | mended |
+| C2055 | [A process with threads and many descriptors lists directories 70 times slower](bug-C2055-listings-are-slow-beside-many-descriptors.md) | mended |
+| C2101 | [`open(O_CREAT)` gives ENOENT, though it has made its file](bug-C2101-a-creation-gives-enoent.md) | mended |
+| C2201 | [A signal's handler that calls the C library hangs or aborts the program](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md) | mended |
+| C2202 | [In a forked child, the C library's threads take signals](bug-C2202-a-forked-childs-threads-take-signals.md) | mended |
+| C2203 | [No signal ends the C library's wait for a lock](bug-C2203-no-signal-ends-the-librarys-wait-for-a-lock.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -757,6 +782,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D1515 | [A second pin leaves part of the tree on the first pin's rank](bug-D1515-a-second-pin-leaves-part-of-the-tree.md) | mended |
 | D1753 | [A drain that has closed keeps a full store full](bug-D1753-a-closed-drain-keeps-a-full-store-full.md) | mended |
 | D1756 | [A large file that a drain has half moved is not freed on a full store](bug-D1756-a-half-moved-file-keeps-a-full-store-full.md) | mended |
+| D2162 | [Removing a sealed tree changes times of access in another](bug-D2162-a-sealed-trees-removal-changes-anothers-times.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -854,7 +880,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1503 | [After `prepare-ceph`, a slow link between OSDs stops the file system](bug-E1503-a-slow-link-between-osds-stops-everything.md) | mended |
 | E1505 | [Every process logs in to Ceph again every 3 s](bug-E1505-every-process-logs-in-every-three-seconds.md) | mended |
 | E1506 | [A local store that is out of inodes allows no takeover](bug-E1506-a-store-out-of-inodes-allows-no-takeover.md) | mended |
-| E1509 | [After `prepare-ceph`, an OSD that has lost its monitor logs in again every 4.5 s](bug-E1509-osds-log-in-again-and-again.md) | **open** |
+| E1509 | [After `prepare-ceph`, an OSD that has lost its monitor logs in again every 4.5 s](bug-E1509-osds-log-in-again-and-again.md) | **open, after two attempts that failed** |
 | E1512 | [On a full store, renames between ranks and cuts use the reserve up](bug-E1512-copies-use-the-reserve-up.md) | mended |
 | E1513 | [Beside a snapshot, a drain, a pin or a quota's count fills the store](bug-E1513-background-work-fills-the-store-beside-a-snapshot.md) | mended |
 | E1522 | [`credential issue` drops Ceph's monitors from a valid `ceph.conf`](bug-E1522-a-kit-lacks-cephs-monitors.md) | mended |
@@ -870,6 +896,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1901 | [An infinite number in Ceph's map stops `prepare-ceph`](bug-E1901-an-infinite-number-in-cephs-map.md) | mended |
 | E1902 | [A connection that a long outage has spoilt stays in use for a minute](bug-E1902-a-spoilt-connection-stays-for-a-minute.md) | mended |
 | E1903 | [A listing joins different files that had one number in turn](bug-E1903-a-listing-joins-different-files.md) | mended |
+| E2107 | [`status` says healthy while a program's start waits for a dead writer](bug-E2107-healthy-while-a-start-waits.md) | mended |
+| E2151 | [`check` passes a sealed tree that has lost its marks](bug-E2151-check-misses-a-sealed-trees-lost-mark.md) | mended |
+| E2153 | [An import splits a hard link whose ctime moves while it is read](bug-E2153-an-import-splits-a-hard-link.md) | mended |
+| E2156 | [After a repair and a drain, `quota list` never ends](bug-E2156-a-repair-leaves-a-stub-that-leads-to-itself.md) | mended |
+| E2158 | [The health check resumes a node without its second `noauto` mount](bug-E2158-a-node-resumes-without-its-second-mount.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -896,7 +927,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F20 | [A restore takes a pack that has lost its end for whole](bug-F20-restore-takes-a-cut-pack-for-whole.md) | mended |
 | F21 | [With the rank map lost too, a restore still gives inode numbers again](bug-F21-generation-comes-twice-without-the-map.md) | mended |
 | F22 | [After an interrupted restore, the old file system never frees its blocks](bug-F22-interrupted-restore-keeps-blocks.md) | mended |
-| F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **mended, but for files that are open or have changed ranks** |
+| F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **partly mended** |
 | F24 | [A backup that does not fit leaves its disk full](bug-F24-a-failed-backup-leaves-its-disk-full.md) | mended |
 | F25 | [A restore brings an import that the backup's snapshot did not show](bug-F25-a-restore-brings-an-import-that-the-snapshot-lacked.md) | mended |
 | F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
@@ -925,7 +956,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F1807 | [A snapshot can be called `.` or `..`](bug-F1807-a-snapshot-called-dot.md) | mended |
 | F1810 | [An heir goes by an older copy of a retired rank's manifest](bug-F1810-an-heir-goes-by-an-older-manifest.md) | mended |
 | F1904 | [A killed mount that had read under `.snap` holds up `find --delete` for ten minutes](bug-F1904-a-killed-reader-of-a-snapshot-holds-up-expiry.md) | mended |
-| F1908 | [After a restore, `repair` reports a block of a deleted file as missing](bug-F1908-a-repair-misses-a-half-purged-files-block.md) | **open** |
+| F1908 | [After a restore, `repair` reports a block of a deleted file as missing](bug-F1908-a-repair-misses-a-half-purged-files-block.md) | mended |
+| F2150 | [`check` and `repair` miss a snapshot's lost block if its file has been deleted since](bug-F2150-a-deleted-file-hides-a-snapshots-damage.md) | mended |
+| F2152 | [After a restore and a repair, blocks go that `restored` must keep for a later backup](bug-F2152-the-search-for-orphans-frees-a-later-backups-blocks.md) | mended |
+| F2154 | [Lost or damaged deposits outlast a restore](bug-F2154-damaged-deposits-outlast-a-restore.md) | mended |
+| F2159 | [A copy of a backup's folder passes for the original, if it has its path and number](bug-F2159-a-copy-passes-for-its-backup-folder.md) | mended |
+| F2161 | [A repair that remakes a sealed tree's top leaves parts of the tree unreadable](bug-F2161-a-repair-leaves-a-sealed-tree-with-two-seals.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -952,7 +988,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G20 | [A read-only credential keeps a rank moving](bug-G20-false-appeals-keep-a-rank-moving.md) | mended |
 | G21 | [A revoked credential's appeals still count](bug-G21-a-revoked-credential-still-appeals.md) | mended |
 | G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | mended |
-| G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | mended |
+| G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | **open for a request that hangs holders or gets them killed, after an attempt that failed** |
 | G24 | [A rank goes back and forth every ten minutes](bug-G24-a-rank-moves-every-ten-minutes.md) | mended |
 | G25 | [A name whose first address drops packets cannot be dialed by a monitor](bug-G25-one-dead-address-hides-the-others.md) | mended |
 | G26 | [A mount with an administrator's credential counts against a holder, and not for it](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md) | mended |
@@ -968,7 +1004,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
 | G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
 | G38 | [A path leads to a dead rank that its directory has left](bug-G38-an-old-note-leads-to-a-dead-rank.md) | mended |
-| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open for a change that has been sent, with a proof. Reads and other changes are mended** |
+| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open for a change that has been sent, with a proof** |
 | G40 | [A holder whose writes to the local store fail at once keeps its rank](bug-G40-writes-fail-at-once-and-the-holder-stays.md) | mended |
 | G41 | [`rankfs fs rm -r` crashes on a deep tree](bug-G41-removing-a-deep-tree-overflows-the-stack.md) | mended |
 | G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
@@ -1001,7 +1037,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G631 | [A late answer from Ceph's manager crashes the monitors](bug-G631-a-monitor-aborts-in-free.md) | mended |
 | G680 | [A server that comes back from a cut deposes a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | mended |
 | G1100 | [Nodes that rewrite one file cost the square of their number](bug-G1100-nodes-that-rewrite-one-file-collapse.md) | mended |
-| G1101 | [Other ranks' changes starve while a file's own rank keeps changing it](bug-G1101-other-ranks-starve-on-a-busy-file.md) | mended |
+| G1101 | [Other ranks' changes starve while a file's own rank keeps changing it](bug-G1101-other-ranks-starve-on-a-busy-file.md) | **mended, but for the length of the line behind a very slow store** |
 | G1102 | [Behind a slow store, a stream of transactions starves a `chmod` or a listing](bug-G1102-a-stream-of-transactions-starves-a-call.md) | mended |
 | G1327 | [A killed command holds up purges for ten minutes](bug-G1327-a-killed-command-holds-up-purges.md) | mended |
 | G1504 | [Under load, a silent OSD is not marked down](bug-G1504-a-silent-osd-is-not-marked-down-under-load.md) | mended |
@@ -1012,6 +1048,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G1755 | [A client that ends between its hello and its welcome stops a rank's purges](bug-G1755-no-goodbye-before-a-welcome.md) | mended |
 | G1759 | [After a handover, overwriting a program that has just moved waits 45 s](bug-G1759-a-successor-waits-for-runners-that-have-come.md) | mended |
 | G1760 | [Monitors refuse relayed replays of over 8 KiB](bug-G1760-monitors-refuse-relayed-replays.md) | mended |
+| G2053 | [A mount dies if a pause ends while it can start no thread](bug-G2053-a-paused-mount-dies-at-the-limit-on-threads.md) | mended |
+| G2100 | [Two kills from outside set a harmless change aside](bug-G2100-two-kills-set-a-harmless-change-aside.md) | mended |
+| G2102 | [Two stalls of 1.3 s set a harmless job's file aside](bug-G2102-two-stalls-set-a-harmless-file-aside.md) | mended |
+| G2104 | [`mv file dir/` waits for a dead rank that it does not need](bug-G2104-mv-waits-for-a-rank-that-it-does-not-need.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -1020,7 +1060,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H2 | [One write of 160 kB deposes a holder](bug-H2-one-write-deposes-a-holder.md) | mended |
 | H3 | [Twenty messages take a standby past 3 GiB](bug-H3-messages-fill-a-standby.md) | mended |
 | H4 | [One user's 550,000 open files cut a confined mount off](bug-H4-many-open-files-cut-a-mount-off.md) | mended |
-| H5 | [One read-only session stops all seals and purges](bug-H5-one-session-stops-purges.md) | **open, after two attempts that failed. The way by a stored mark has not been built** |
+| H5 | [One read-only session stops all seals and purges](bug-H5-one-session-stops-purges.md) | **open, after two attempts that failed** |
 | H6 | [After `up`, any local user can read the journal, or Ceph's keys](bug-H6-anyone-reads-the-local-store.md) | mended |
 | H7 | [On a default mount a stranger gets past modes and owners](bug-H7-kernel-checks-nothing.md) | mended |
 | H8 | [With `default_permissions`, a call just after another node's `chmod` is wrongly refused](bug-H8-kernel-judges-by-the-old-mode.md) | mended |
@@ -1037,7 +1077,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H19 | [One credential can keep everybody from connecting to a server](bug-H19-one-credential-shuts-out-new-connections.md) | mended |
 | H20 | [A credential can make files that root cannot remove](bug-H20-files-of-nobody.md) | mended |
 | H21 | [Nothing checks a revocation on a mount](bug-H21-revocation-on-a-mount-is-unchecked.md) | mended |
-| H22 | [A client that never finishes joining keeps its directories locked](bug-H22-intents-stay-locked.md) | mended |
+| H22 | [A client that never finishes joining keeps its directories locked](bug-H22-intents-stay-locked.md) | **open, with a proof and three failed attempts** |
 | H23 | [A credential keeps every file that it was ever shown](bug-H23-a-credential-keeps-what-it-was-shown.md) | **no mend is possible** |
 | H24 | [A credential can destroy the blocks that it once wrote](bug-H24-a-credential-destroys-its-blocks.md) | mended |
 | H25 | [The status shows paths to strangers and to confined credentials](bug-H25-the-status-shows-paths.md) | mended |
@@ -1076,11 +1116,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
-| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open** |
+| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open for a client that has just started, with a proof** |
 | H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
 | H1702 | [A bound file with other links becomes writable after a rename](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md) | mended |
 | H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
-| H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **open** |
+| H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **partly mended** |
+| H2052 | [Another node's rename strips a chrooted job's binds](bug-H2052-a-rename-strips-a-chrooted-jobs-binds.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
