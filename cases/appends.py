@@ -194,3 +194,16 @@ def an_append_from_the_files_own_mapping_ends(cluster, a, b):
         return False, "an append hangs"
     doubled = sum((b / name).read_bytes() == 2 * first for name, first in contents.items())
     return doubled == len(jobs), f"{doubled} of {len(jobs)} files were doubled"
+
+
+@case("B2006")
+def a_short_append_from_a_mapping_is_seen_by_its_writer(cluster, a, b):
+    """The buffer runs past the end of the mapped file, just where the kernel cuts the call."""
+    (a / "source").write_bytes(b"s" * MIB)
+    libc, source = ctypes.CDLL(None), os.open(a / "source", os.O_RDONLY)
+    libc.mmap.restype = ctypes.c_void_p
+    at = libc.mmap(None, ctypes.c_size_t(2 * MIB), mmap.PROT_READ, mmap.MAP_SHARED, source, ctypes.c_long(0))
+    log = os.open(a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    written = libc.write(log, ctypes.c_void_p(at + 100), ctypes.c_size_t(MIB))
+    size = os.fstat(log).st_size
+    return size == written, f"{written} bytes were appended, and the size is {size}"

@@ -1,6 +1,5 @@
 """What is left of the page cache's bugs. Each entry in the journal says why, and each case is expected to fail."""
 
-import ctypes
 import fcntl
 import mmap
 import multiprocessing
@@ -171,15 +170,15 @@ def a_log_that_another_node_empties_stays_within_the_limit_on_a_files_size(clust
     return status == 0, f"the job ended with {status}"
 
 
-@case("B2006")
+@case("B2007")
 @expected_to_fail
-def a_short_append_from_a_mapping_is_seen_by_its_writer(cluster, a, b):
-    """The buffer runs past the end of the mapped file, just where the kernel cuts the call."""
-    (a / "source").write_bytes(b"s" * MIB)
-    libc, source = ctypes.CDLL(None), os.open(a / "source", os.O_RDONLY)
-    libc.mmap.restype = ctypes.c_void_p
-    at = libc.mmap(None, ctypes.c_size_t(2 * MIB), mmap.PROT_READ, mmap.MAP_SHARED, source, ctypes.c_long(0))
-    log = os.open(a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-    written = libc.write(log, ctypes.c_void_p(at + 100), ctypes.c_size_t(MIB))
-    size = os.fstat(log).st_size
-    return size == written, f"{written} bytes were appended, and the size is {size}"
+@by_hand
+def a_long_append_is_no_slower_in_a_process_with_many_mappings(cluster, a, b):
+    log, mappings, times = os.open(a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), [], []
+    for count in 0, 30_000:
+        mappings += [mmap.mmap(-1, mmap.PAGESIZE) for _ in range(count)]
+        began = time.monotonic()
+        for _ in range(30):
+            os.writev(log, [b"a" * 20] * 600)
+        times.append((time.monotonic() - began) / 30 * 1000)
+    return times[1] < 5 * times[0], f"a call took {times[0]:.0f} ms, and {times[1]:.0f} with 30,000 mappings"

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from containers import outcome as result_of
 from full import soon
 from locks import outcome, within
 from pages import first_page_of
-from rig import case, create
+from rig import by_hand, case, create, expected_to_fail
 
 
 def bind_a_part(cluster, a, *then):
@@ -149,3 +150,21 @@ def a_store_and_a_write_under_a_lock_spare_another_nodes_bytes_when_only_a_bind_
     os.fsync(file)
     zeros = (b / "t/f").read_bytes().count(0)
     return not zeros, f"{zeros} of the other node's bytes are now zeros"
+
+
+@case("B2001")
+@expected_to_fail
+@by_hand
+def the_first_rename_of_a_mapped_file_is_quick_when_only_a_bind_is_left(cluster, a, b):
+    """The helper has yet to look its directory up in the bind's root, whose lock the rename holds."""
+    bind = bind_a_part(cluster, a, "true")
+    (bind / "draft").write_bytes(b"x" * mmap.PAGESIZE)
+    mapping = mmap.mmap(os.open(bind / "draft", os.O_RDWR), 0)
+    mapping[0] = 1
+    mapping.flush()
+    time.sleep(0.3)
+    subprocess.run(["umount", "--lazy", a], check=True)
+    mapping[1], began = 1, time.monotonic()
+    os.rename(bind / "draft", bind / "final")
+    took = time.monotonic() - began
+    return took < 15, f"it took {took:.1f} s"

@@ -82,6 +82,7 @@ def writes_back_in_bulk(a, b, act):
     def requests():
         return int(os.getxattr(a, "system.rankfs.counters").split()[1].partition(b"=")[2])
 
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
     file, pages = create(a / "draft"), 4 * MIB // mmap.PAGESIZE
     os.ftruncate(file, 4 * MIB)
     with mmap.mmap(file, 0) as mapping, open(b / "draft", "rb") as other:

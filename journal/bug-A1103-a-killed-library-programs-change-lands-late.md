@@ -10,6 +10,7 @@ State: partly mended. Of the three rests, the one that can lose data has a proof
 
 **Mend.** Removals, renames, truncations, holes and changes of attributes are always [confirmed](350-a-change-expires.md), and from the question on nobody may read what they change (`rank/src/callers.rs`). The last message before a commit can always be on its way at the kill. But nobody can then tell that the change was not made at the question, while its job lived.
 At first only the library did this, and not for attributes. A tester (a model) then found that a snapshot, `du` and `find` saw the old state past the guard. A snapshot now makes the question void, and a scan waits for it like any reader (`nor_what_a_snapshot_or_a_scan_has_seen`). At first scans voided it too, and two testers starved a distant program's `unlink` with a loop of `du` (`scans_do_not_starve_a_slow_programs_removal`).
+At first a snapshot also voided a transaction's question, which was then put again under its locks, so a tester's paused program held others up for 8 s. A cut waits for transactions anyway (`a_snapshot_does_not_prolong_the_wait_for_a_paused_programs_rename_across_ranks`).
 This mend also brought [B2002](bug-B2002-a-confirmed-truncation-is-asked-about-hundreds-of-times.md) and [B2005](bug-B2005-confirmed-changes-of-one-file-go-one-at-a-time.md).
 
 **Cost.** A second trip for each of those calls. Readers of what it changes, which includes its directory's attributes, wait for that trip: for a silent client 200 ms, and for a slow mount 600 ms in all.

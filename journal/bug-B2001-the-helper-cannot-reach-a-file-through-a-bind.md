@@ -1,6 +1,6 @@
 # B2001. Bytes are lost, a fault hangs, or stores stay unseen, if jobs use a bind and the mount's top is read-only or gone
 
-State: mended
+State: partly mended
 
 **Found by.** A tester (a model), at `52e42752`.
 
@@ -13,6 +13,9 @@ With only a bind left, the same tester's job also got SIGBUS under its lock, or 
 
 **Tried and failed.** Going through `/proc` first. That needs a job that the mount may trace. And for a file that nobody has open yet it searches every process in vain: a tester's reads took 1.07 s in place of 0.09. They now take 0.015 s.
 While there was only that way, untraced jobs on such mounts stood in for a helper that cannot start. The case of the loss passed, and so did five shapes of the race tester, for 8 s each.
+
+**What is left.** Once the top has gone, the helper's first look-up in a bind needs the lock of that bind's root. If its first errand is for a `rename` or a `link` that holds that lock, the call takes 30 s, and later ones are quick. Nothing was lost. A tester (a model) found that too late for an attempt. The helper could look its directory up whenever the table of mounts changes.
+`the_first_rename_of_a_mapped_file_is_quick_when_only_a_bind_is_left` is expected to fail, and is run by hand.
 
 **Cost.** None where a bind of a directory is left. With no place, a write-back searches `/proc` as a touch does. Not measured.
 

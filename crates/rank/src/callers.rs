@@ -117,6 +117,7 @@ impl Callers {
     }
 
     /// For a transaction that has all its votes. False means that it must give up its locks, and be tried again.
+    /// No snapshot can come between its question and its commit, since a cut waits for it to end.
     pub fn admit_commit(
         &mut self,
         cx: &mut Context,
@@ -124,7 +125,6 @@ impl Callers {
         txn: TxnId,
     ) -> Progress<bool> {
         let (id, is_in_time) = (id_of(change), self.is_in_time(cx, change));
-        self.note_snapshots(cx, id);
         match self.questions.get(&id).filter(|question| question.guard == Guard::LocksOf(txn)) {
             Some(question) if question.answer.is_none() && cx.now.instant < question.lapses_at => {
                 Err(await_answer(cx, id))

@@ -99,6 +99,7 @@ impl Call {
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
         let (length, end) = (data.len() as u64, offset + data.len() as u64);
         let caller = (self.pid, self.mount.kernel.device());
+        let largest_size = |ino| self.mount.kernel.largest_size(fuser::INodeNo(ino));
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &mut writes.unfinished
             && (unfinished.pid, unfinished.next) == (self.pid, offset)
@@ -106,7 +107,7 @@ impl Call {
             unfinished.bytes.extend(&data);
             unfinished.next = end;
             let length = unfinished.bytes.len();
-            if unfinished.call.goes_on(caller, length, end).await {
+            if unfinished.call.goes_on(caller, largest_size, length, end).await {
                 return Ok(Placement::Kept);
             }
             self.finish_append(open, &mut writes).await?;
@@ -119,7 +120,8 @@ impl Call {
                 self.pages(open.id).guard_append().await?
             }
             Intent::Append(Some(call))
-                if call.length() <= LONGEST_WHOLE_APPEND && call.goes_on(caller, data.len(), end).await =>
+                if call.length() <= LONGEST_WHOLE_APPEND
+                    && call.goes_on(caller, largest_size, data.len(), end).await =>
             {
                 // If the whole would be refused, this part must be.
                 self.buffer(open, None, Bytes::new()).await?;

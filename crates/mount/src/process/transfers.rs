@@ -119,18 +119,33 @@ impl Transfer {
     /// Whether the kernel will send more of this write, once `sent` bytes have brought it to the offset `end`. It stops
     /// early at the thread's limit on the size of files, and at an address that cannot be read.
     ///
-    /// An address in a file of the mount's own `device` is taken to be good. A look at it could need a fill that waits for this write.
-    pub async fn goes_on(&self, (pid, device): (u32, &str), sent: usize, end: u64) -> bool {
+    /// An address in a file of the mount's own `device` is judged by the `largest_size` that the kernel may have for that inode.
+    /// A look at it could need a fill that waits for this write.
+    pub async fn goes_on(
+        &self,
+        (pid, device): (u32, &str),
+        largest_size: impl Fn(u64) -> Option<u64>,
+        sent: usize,
+        end: u64,
+    ) -> bool {
         let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
         let device = device.to_owned();
-        let goes_on = move || {
-            let Ok(limits) = read(pid, "limits") else { return false };
+        let look = move || {
+            let limits = read(pid, "limits").ok()?;
             let limit =
                 field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
-            end < limit.unwrap_or(u64::MAX)
-                && (is_mapped_from(pid, next, &device) != Ok(false) || can_be_read(pid, next))
+            (end < limit.unwrap_or(u64::MAX)).then_some(())?;
+            match mapping_at(pid, next, &device) {
+                Ok(None) => can_be_read(pid, next).then_some(None),
+                mapping => Some(mapping.unwrap_or(None)),
+            }
         };
-        spawn_blocking(goes_on).await.unwrap_or(false)
+        let Ok(Some(mapping)) = spawn_blocking(look).await else { return false };
+        mapping.is_none_or(|it| {
+            let offset = it.offset + (next - it.addresses.start);
+            largest_size(it.ino)
+                .is_none_or(|size| offset < size.next_multiple_of(rustix::param::page_size() as u64))
+        })
     }
 }
 
@@ -139,12 +154,12 @@ fn can_be_read(pid: u32, at: u64) -> bool {
     process_vm_readv(pid, &mut [IoSliceMut::new(&mut [0])], &[byte]) != Err(Errno::EFAULT)
 }
 
-/// Whether this address is in a readable mapping, shared or private, of a file on that device.
-fn is_mapped_from(pid: u32, at: u64, device: &str) -> Known<bool> {
+/// The readable mapping at this address, shared or private, if it is of a file on that device.
+fn mapping_at(pid: u32, at: u64, device: &str) -> Known<Option<Mapping>> {
     let maps = read(pid, "maps")?;
     let mut readable =
         maps.lines().filter_map(|line| parse_mapping_if(line, |rights| rights.starts_with('r')));
-    Ok(readable.any(|it| it.addresses.contains(&at) && it.device == device))
+    Ok(readable.find(|it| it.addresses.contains(&at) && it.device == device))
 }
 
 /// Those on any file system.

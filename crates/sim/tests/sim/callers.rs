@@ -305,6 +305,27 @@ fn a_change_does_not_make_the_answer_of_the_next_in_line_void() {
     assert_eq!(look(&mut scene, file), (true, Some((100, 0o700))));
 }
 
+/// It was asked again under its locks, for twice as long at each of the snapshot's attempts.
+#[test]
+fn a_snapshot_does_not_prolong_the_wait_for_a_paused_programs_rename_across_ranks() {
+    let (mut scene, file) = with_an_output();
+    let mut snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+    let (client, d0, d1) = (add_mortal_client(&mut scene, file, false), scene.dirs[0], scene.dirs[1]);
+    scene.promptly(client, create(d1, "opens the session"), seconds(5));
+    scene.run_for(seconds(2));
+    let (node, servers) = (scene.clients[client], [0, 1].map(|rank| scene.server(rank)));
+    servers.into_iter().for_each(|server| _ = scene.block(server, &[node]));
+    scene.begin(client, rename((d0, "out"), (d1, "old")));
+    scene.run_for(millis(60));
+    let began = scene.now();
+    snapshotter.burst(began);
+    while snapshotter.taken.is_empty() {
+        scene.run_for(millis(5));
+        snapshotter.poll(&mut scene);
+    }
+    assert!(scene.now() - began < seconds(2), "it took {:?}", scene.now() - began);
+}
+
 /// A scan begins during each of its questions.
 #[test]
 fn scans_do_not_starve_a_slow_programs_removal() {

@@ -622,6 +622,11 @@ impl Kernel {
         least..=most
     }
 
+    /// None unless it has this inode.
+    pub fn largest_size(&self, id: INodeNo) -> Option<u64> {
+        self.inodes.with(id, |known| Some(known.pages.size.most))
+    }
+
     /// Whether the kernel may have had this size since the last look of a thread that the mount cannot see.
     pub fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
         self.inodes.with(id, |known| known.pages.size.since_look.may_have(size))
