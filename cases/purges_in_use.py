@@ -32,13 +32,20 @@ def hold_too_late(cluster, file, silent, *words):
 
     Returns a path to the descriptor, and the command's status and output.
     """
-    os.listdir(file.parent), os.listdir(silent), cluster.mounts[silent].send_signal(signal.SIGSTOP)
-    command = subprocess.Popen([*cluster.command, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    assert any("to say what it has open" in line for line in command.stderr)
-    held = os.open(file, os.O_PATH)
-    cluster.mounts[silent].send_signal(signal.SIGCONT)
-    output = command.communicate()[0]
-    return Path(f"/proc/self/fd/{held}"), command.returncode, output
+    # A node that is short of time answers late, or spares more than it must.
+    for _ in range(10):
+        os.listdir(file.parent), os.listdir(silent), cluster.mounts[silent].send_signal(signal.SIGSTOP)
+        command = subprocess.Popen(
+            [*cluster.command, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        )
+        assert any("to say what it has open" in line for line in command.stderr)
+        held, number = os.open(file, os.O_PATH), file.stat().st_ino
+        cluster.mounts[silent].send_signal(signal.SIGCONT)
+        output = command.communicate()[0]
+        if not file.exists() or file.stat().st_ino != number:
+            return Path(f"/proc/self/fd/{held}"), command.returncode, output
+        os.close(held)
+    raise AssertionError("the file was spared each time")
 
 
 def start_purge(cluster, *more):

@@ -15,7 +15,7 @@ import time
 from bad_disk import make_silenceable, make_unreadable
 from durable import kill, servers, stall_rank_one
 from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored, without_standbys
-from retention import start, stop
+from retention import start, stop, wait_until
 from rig import by_hand, case, fails, on, sync
 from upgrades import settings
 
@@ -184,9 +184,8 @@ def matrix(cluster, top, targets, ways, is_serving, most_lost):
         for target in targets:
             harm(cluster, aim(cluster, *target), way)
         report = repair(cluster, "--yes")
-        # A holder replaces a missing segment by itself, and its manifest and deposits now and then.
-        is_rewritten = "manifest" in str(targets) or "deposits" in str(targets)
-        is_replaced = is_serving and (is_rewritten or ("journal" in str(targets) and way == "missing"))
+        # A holder replaces a missing segment by itself, and its manifest now and then.
+        is_replaced = is_serving and ("manifest" in str(targets) or ("journal" in str(targets) and way == "missing"))
         assert report["damaged"] or is_replaced, f"{way}: nothing was damaged"
         if report["damaged"] and way != "missing":
             assert {it["object"] for it in report["damaged"]} & set(os.listdir(report["kept_in"])), way
@@ -299,7 +298,15 @@ def make_a_deposit(cluster, top):
 
 
 def deposit_and_populate(cluster, top):
+    """Returns once the deposit has been swept away. No later holder then has a reason to write the object."""
+
+    def is_swept():
+        with contextlib.suppress(FileNotFoundError):
+            newest = max((file.stat() for file in files_of(aim(cluster, *DEPOSITS))), key=lambda it: it.st_mtime)
+            return newest.st_size < 2 * HEADER_BYTES
+
     make_a_deposit(cluster, top), populate(cluster, top)
+    wait_until(is_swept, "the deposit is swept away")
 
 
 def damage_one(cluster, top, is_serving, target, prepare):

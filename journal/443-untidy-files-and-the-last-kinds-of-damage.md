@@ -18,7 +18,7 @@ These had been only garbled or missing, in a stopped cluster. `cases/salvage.py`
 
 The six cases of `cases/rot.py`, which spoil the disks of real OSDs under replicated and erasure-coded pools, all passed by hand at `e52a2576`.
 
-One of the new cases failed once in five runs: a serving holder had swept its deposits, so the bad sectors lay in an old version. It now aims at the newest, and passed five times more.
+One of the new cases failed once in five runs: a serving holder had swept its deposits, so the bad sectors lay in an old version. The cases now wait for that sweep before they begin, and aim at the newest version.
 
 A wrong guess: the first case damaged a retired rank's newest table, and the repair found nothing. That is right, since no snapshot has that table.
 
