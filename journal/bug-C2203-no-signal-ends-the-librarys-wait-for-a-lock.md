@@ -12,6 +12,8 @@ State: mended
 
 **Tried and failed.** At first the thread kept signals blocked, and looked for pending ones every 50 ms. A second tester showed that in a program with two threads the alarm then went to the other.
 
+**Review.** That tester checked the second mend. In a call's first 50 ms a signal for the whole process still goes to another thread, if there is one. POSIX lets any thread take such a signal, and flock(2) then waits on too.
+
 **Cost.** A program with such a handler must expect EINTR, as from flock(2). The changelog says so.
 
 **Test.** `a_signal_ends_the_librarys_wait_for_a_lock_unless_it_restarts_calls`, which failed before.
