@@ -114,7 +114,7 @@ fn a_peer_that_was_felled_is_not_counted_as_deposed() {
 #[test]
 fn two_targets_are_compared_in_one_run() {
     let dir = tempfile::tempdir().unwrap();
-    let sizes = "--ranks 1 --clients 4 --rate 1000 --seconds 0.3 --workers 1";
+    let sizes = "--ranks 1 --clients 4 --rate 1000 --seconds 2 --workers 1";
     let run =
         rankfs(&format!("bench pipeline {sizes} --brief --against posix:{}", dir.path().display())).output();
     let text = String::from_utf8(run.unwrap().stdout).unwrap();
@@ -125,13 +125,13 @@ fn two_targets_are_compared_in_one_run() {
 
 #[test]
 fn kestrels_subtrees_can_be_spread_and_unpinned() {
-    let sizes = "--ranks 2 --clients 16 --rate 1000 --seconds 0.5 --faults 0";
+    let sizes = "--ranks 2 --clients 16 --rate 1000 --seconds 2 --faults 0";
     assert!(is_positive(&finish(start(&format!("kestrel --spread 1 --unpinned {sizes}")))["requests_per_s"]));
 }
 
 #[test]
 fn mdtest_has_every_stage() {
-    let result = finish(start("mdtest --clients 2 --seconds 0.2"));
+    let result = finish(start("mdtest --clients 2 --seconds 2"));
     let stages = result["stages"].as_object().unwrap();
     assert_eq!(stages.len(), 15);
     assert!(stages.values().all(|stage| is_positive(&stage["requests_per_s"])), "{stages:?}");
@@ -139,7 +139,7 @@ fn mdtest_has_every_stage() {
 
 #[test]
 fn imported_files_are_read_and_their_cost_is_reported() {
-    let result = finish(start("archive --files 20000 --clients 4 --seconds 0.2"));
+    let result = finish(start("archive --files 20000 --clients 4 --seconds 2"));
     assert!(is_positive(&result["stages"]["cold"]["requests_per_s"]));
     assert!(result["bytes_per_stored_file"].as_f64().unwrap() < 100.0);
     assert!(is_positive(&result["cache_bytes_per_cached_file"]));
