@@ -1,6 +1,6 @@
 # E1334. A rank that is taken over while rank 0 is down enforces no quota
 
-State: mended
+State: partly mended
 
 **Found by.** It was known, and only documented.
 
@@ -17,3 +17,5 @@ That costs five messages a second to each rank, only then. To share the room out
 What the ranks tell each other is not journaled. So a holder that starts during the outage does not learn what another's dead predecessor had added in it.
 
 **Test.** `a_limit_binds_a_successor_while_rank_0_is_down`, with the breach `ForgottenQuotas`. `ranks_share_the_room_that_is_left_while_rank_0_is_down`, with `UnsharedRoom`, and `nothing_counts_twice_as_rank_0_comes_back`.
+
+**What is left.** With rank 0 cut off, one rank filled a tree, and then it and a second rank were taken over. The second let 8 more files into the full tree, whose limit was 10. `successors_know_what_dead_holders_added_while_rank_0_was_down`, in the simulator, is expected to fail. No mend was tried, for lack of time, and nothing shows that none exists. A way left is for each rank to journal the usage that rank 0 last heard from it, so that its successor can tell the others the difference.

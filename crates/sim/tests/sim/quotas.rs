@@ -97,6 +97,26 @@ pub fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "E1334 is open")]
+fn successors_know_what_dead_holders_added_while_rank_0_was_down() {
+    let mut scene = Scene::new(3, 2);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    scene.run_for(seconds(2));
+    let (leader, servers) = (scene.server(0), scene.servers.clone());
+    let others: Vec<_> = servers.into_iter().filter(|&server| server != leader).collect();
+    scene.block(leader, &others);
+    assert_eq!(fill(&mut scene, top, "f"), 8);
+    scene.run_for(seconds(2));
+    scene.fail_over(1);
+    scene.fail_over(2);
+    scene.run_for(seconds(2));
+    let made = fill(&mut scene, far, "f");
+    assert!(made == 0, "E1334 is open: {made} more files went into a full tree");
+}
+
+#[test]
 fn nothing_counts_twice_as_rank_0_comes_back() {
     for delay in (0..1500).step_by(100) {
         let mut scene = Scene::new(3, 0);
