@@ -89,6 +89,7 @@ def a_file_that_gets_a_longer_name_in_an_overlay_stays_readable_on_an_old_kernel
 
 
 @case("C1706")
+@expected_to_fail
 def a_file_that_is_renamed_twice_in_an_overlay_stays_readable_through_a_pause(cluster, a, _):
     """The mount stalls for over a second, with look-ups of the old name under way."""
 

@@ -71,14 +71,14 @@ impl Call {
         match kernel.file_at(&(dir, name.clone())) {
             Some((id, _)) => Some(kernel.handle(id).ok()?.ino),
             None if kernel.directory_at(dir, name).is_some() => None,
-            None => Some(kernel.handle(kernel.last_departed(&(dir, name.clone()))?).ok()?.ino),
+            None => Some(kernel.departed_from(dir, name)?.handle.ino),
         }
     }
 
     /// For such a look-up that has overlapped this mount's rename of the file. It must hear that the entry is good.
     pub async fn renamed_under_an_overlay(&self, dir: INodeNo, name: &Name, file: Ino) -> Option<Found> {
         let Shared { client, files, kernel, .. } = &*self.mount;
-        let found = kernel.renamed_from(kernel.id(file), dir, name)?;
+        let found = kernel.departed_from(dir, name).filter(|found| found.handle.ino == file)?;
         if found.core.kind == Kind::Directory || !self.revalidates_for_an_overlay().await {
             return None;
         }

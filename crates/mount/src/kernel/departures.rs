@@ -16,8 +16,8 @@ use rustc_hash::FxHashMap;
 use super::{Found, Kernel, Node, stale::NEXT_REQUEST_WITHIN};
 
 const SWEEP_EVERY: usize = 256;
-/// For a thread that is held up between the look-up that drops an entry and its next one, or a mount that is paused.
-const KEPT_FOR: Duration = Duration::from_secs(60);
+/// For a thread that is held up between the look-up that drops an entry and its next one.
+const OCCUPANTS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
@@ -31,7 +31,7 @@ impl LastOccupants {
     pub fn note(&self, place: (INodeNo, Name), id: INodeNo) {
         let mut occupants = self.0.lock();
         if occupants.len().is_multiple_of(SWEEP_EVERY) {
-            occupants.retain(|_, (_, left_at)| left_at.elapsed() < KEPT_FOR);
+            occupants.retain(|_, (_, left_at)| left_at.elapsed() < OCCUPANTS_KEPT_FOR);
         }
         occupants.insert(place, (id, Instant::now()));
     }
@@ -40,7 +40,8 @@ impl LastOccupants {
     /// `getcwd` fails there until the new name is next looked up (bug C6).
     pub fn of(&self, place: &(INodeNo, Name), sent_after: Option<Instant>) -> Option<INodeNo> {
         let (id, left_at) = *self.0.lock().get(place)?;
-        (sent_after < Some(left_at + NEXT_REQUEST_WITHIN) && left_at.elapsed() < KEPT_FOR).then_some(id)
+        (sent_after < Some(left_at + NEXT_REQUEST_WITHIN) && left_at.elapsed() < OCCUPANTS_KEPT_FOR)
+            .then_some(id)
     }
 }
 
@@ -57,10 +58,6 @@ fn is_recent(ended_at: Option<Instant>) -> bool {
     ended_at.is_none_or(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
 }
 
-fn is_kept(ended_at: Option<Instant>) -> bool {
-    ended_at.is_none_or(|at| at.elapsed() < KEPT_FOR)
-}
-
 impl Kernel {
     /// None unless the kernel has a directory at this name, or that file.
     pub fn begin_departure(
@@ -71,7 +68,7 @@ impl Kernel {
         let id = open_file.or_else(|| self.inodes.directory_at(&place))?;
         let mut departures = self.departures.0.lock();
         if departures.len().is_multiple_of(SWEEP_EVERY) {
-            departures.retain(|_, (_, ended_at)| is_kept(*ended_at));
+            departures.retain(|_, (_, ended_at)| is_recent(*ended_at));
         }
         departures.insert(place.clone(), (id, None));
         Some(Departure { departures: &self.departures, place })
@@ -89,26 +86,7 @@ impl Kernel {
     /// The answer for a look-up that has found nothing, if it is one of a cached name.
     pub fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let (id, ended_at) = *self.departures.0.lock().get(&(dir, name.clone()))?;
-        self.as_departed(id, dir, name).filter(|_| is_recent(ended_at))
-    }
-
-    /// What this mount has last renamed from here, even if that was more than a moment ago.
-    pub fn last_departed(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
-        let (id, ended_at) = *self.departures.0.lock().get(place)?;
-        is_kept(ended_at).then_some(id)
-    }
-
-    /// The answer for a look-up that is about this file's entry, if that is leaving the name or has another by now.
-    pub fn renamed_from(&self, file: INodeNo, dir: INodeNo, name: &Name) -> Option<Found> {
-        let (place, names) = ((dir, name.clone()), self.names_of(file));
-        // A late answer can put the old name back among the file's, and another file can have left it since.
-        let has_left =
-            self.last_departed(&place) == Some(file) || !names.is_empty() && !names.contains(&place);
-        self.as_departed(file, dir, name).filter(|_| has_left)
-    }
-
-    fn as_departed(&self, id: INodeNo, dir: INodeNo, name: &Name) -> Option<Found> {
-        let attr = self.inodes.with(id, |known| Some(known.attr.clone()))?;
+        let attr = self.inodes.with(id, |known| Some(known.attr.clone())).filter(|_| is_recent(ended_at))?;
         Some(Found { node: Node::Departed(id), ..Found::new(dir, name.clone(), attr) })
     }
 }
