@@ -1,0 +1,58 @@
+"""A program moves to a rank that its runner's node does not use, or that rank is taken over, while the node is out of reach."""
+
+import os
+import signal
+import subprocess
+import time
+
+from cluster import pinned
+from known import mend, mount_in_group
+from programs import install, is_unharmed, start
+from rig import by_hand, case, expected_to_fail, sync
+
+GROUP = 4321
+
+
+def leave_only_the_monitors(cluster):
+    monitors = ",".join(it["address"].split(":")[1] for it in cluster.status()["monitors"])
+    rule = f"meta skgid {GROUP} tcp dport != {{{monitors}}} drop"
+    table = f"table ip cut{GROUP} {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+
+
+def run_on_a_new_node(cluster, a):
+    """That node has no session with rank 1, which has `far`."""
+    cluster.run("balancer", "off").check_returncode()
+    pinned(cluster, a, "far", 1), install(a / "cat"), sync(a / "cat")
+    node = mount_in_group(cluster, "node", GROUP)
+    return node, start(node / "cat")
+
+
+@case("B2250")
+@expected_to_fail
+@by_hand
+def an_appellants_program_stays_busy_when_it_moves(cluster, a, _):
+    node, job = run_on_a_new_node(cluster, a)
+    leave_only_the_monitors(cluster), time.sleep(3)
+    os.rename(a / "cat", a / "far/cat")
+    copy = subprocess.run(["cp", "/bin/true", a / "far/cat"], check=False)
+    mend(GROUP), (node / "far/cat").read_bytes(), time.sleep(2)
+    return is_unharmed(job) and copy.returncode != 0, f"cp gave {copy.returncode}, and the job {job.returncode}"
+
+
+def warnings_beside_a_copy(cluster, program):
+    copy = subprocess.Popen(["cp", "/bin/true", program])
+    time.sleep(20)
+    said, waits = cluster.run("status").stdout, copy.poll() is None
+    copy.kill()
+    warnings = [line for line in said.splitlines() if "WARNING" in line or "healthy" in line.lower()]
+    return not waits or "WARNING" in said, f"cp still waits: {waits}; status says {warnings}"
+
+
+@case("E2251")
+@expected_to_fail
+def the_status_names_a_dead_runner_whose_program_has_moved(cluster, a, _):
+    node, _ = run_on_a_new_node(cluster, a)
+    cluster.mounts[node].send_signal(signal.SIGKILL)
+    os.rename(a / "cat", a / "far/cat")
+    return warnings_beside_a_copy(cluster, a / "far/cat")
