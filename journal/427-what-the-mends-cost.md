@@ -2,11 +2,31 @@
 
 This sets the mends since `938540b6` against that commit: first all together, and then each by itself.
 
+**Through a mount, a removal, rename, truncation or `chmod` takes 28 to 51% longer, and small writes 25%. Those of a caller that the mount may not trace take 36 times as long.** Takeovers and the servers' rates show no cost.
+
 ## All together
 **Method.** The two builds ran in turn, three times each, on a virtual machine of 32 cores that ran nothing else. Both were release builds with 16 units of code generation and no link-time optimisation. Every run is given, or the range of all three.
 Each pair of columns had a machine of its own, so compare only within a pair. No run on RADOS had a wrong answer or evicted a live client.
 
 ### One mount, on the local store
+One process of root's runs [the script below](#the-script). The last column compares medians.
+
+| Seconds | `938540b6` | `f2c5ea3f` | Longer by |
+|---|---|---|---|
+| Making 5,000 small files | 10.17, 10.19, 9.46 | 11.16, 9.95, 11.66 | 10% |
+| Reading them | 4.31, 4.23, 4.20 | 4.73, 4.31, 5.06 | 12% |
+| `chmod` of each | 3.28, 3.13, 3.68 | 4.96, 4.57, 5.21 | **51%** |
+| Truncating them | 3.25, 3.45, 3.82 | 4.90, 4.80, 5.37 | **42%** |
+| Renaming them | 10.08, 9.43, 10.28 | 12.89, 10.52, 13.20 | **28%** |
+| Removing them | 5.67, 5.13, 5.39 | 7.41, 6.69, 7.18 | **33%** |
+| 5,000 appends | 6.03, 6.02, 6.59 | 6.60, 6.42, 7.27 | 9% |
+| 50,000 writes of 4 KiB | 2.53, 2.13, 2.34 | 2.92, 2.76, 3.39 | **25%** |
+| 5,000 such writes, if the mount may not trace | 0.25, 0.22, 0.25 | 9.04, 8.44, 10.04 | **36 times** |
+
+The ranges of the bold rows do not overlap. The four calls that now take a second trip cost 0.3 to 0.6 ms more each. That trip is the likely cause, but it was not timed apart from the other mends. On a real network it adds a round trip. Why plain writes are slower was not traced.
+
+An earlier comparison had another script, and came before mounts took that trip:
+
 | Seconds | `938540b6` | `342b921d` |
 |---|---|---|
 | Making 5,000 small files | 9.9 to 11.8 | 10.1 to 10.7 |
@@ -15,20 +35,20 @@ Each pair of columns had a machine of its own, so compare only within a pair. No
 | 5,000 appends | 5.4 to 6.9 | 5.7 to 6.2 |
 | 50,000 writes of 4 KiB | 2.0 to 3.1 | 2.7 to 3.4 |
 
-All ranges overlap, but small writes and reads look slower.
+There all ranges overlap, though small writes and reads looked slower.
 
 ### Silent machines and `kestrel`, on RADOS
 ```sh
 rankfs bench machines --store rados --scratch /dev/shm --seconds 2 --calm 1 --faults 3 --silence holder,osd
 rankfs bench kestrel --store rados --faults 0 --seconds 10
 ```
-| | `938540b6` | `d1e75760` |
-|---|---|---|
-| A silent holder: the worst wait of three faults, in seconds | 1.21, 1.25, 1.31 | 1.46, 1.16, 1.29 |
-| A silent OSD | 1.87, 1.89, 1.89 | 1.51, 2.03, 1.58 |
-| `kestrel`, thousands of requests a second | 82, 87, 85 | 78, 97, 96 |
+| | `938540b6` | `d1e75760` | `938540b6` | `f2c5ea3f` |
+|---|---|---|---|---|
+| A silent holder: the worst wait of three faults, in seconds | 1.21, 1.25, 1.31 | 1.46, 1.16, 1.29 | 1.17, 1.28, 1.19 | 1.17, 1.17, 1.18 |
+| A silent OSD | 1.87, 1.89, 1.89 | 1.51, 2.03, 1.58 | 1.65, 1.42, 1.97 | 1.54, 1.20, 1.44 |
+| `kestrel`, thousands of requests a second | 82, 87, 85 | 78, 97, 96 | 91, 93, 83 | 96, 89, 79 |
 
-The host took much processor time from the newer build's first run, and some from the older one's last. So nothing here shows a cost.
+In the first pair, the host took much processor time from the newer build's first run, and some from the older one's last. In the second it took most from the last run of each, which also gave the third figures of the table for one mount. Nothing here shows a cost.
 
 ### The pipeline and hard takeovers, on RADOS
 ```sh
@@ -42,7 +62,7 @@ rankfs bench SCENARIO --store rados
 | `storm`'s stall | 3.84, 3.00, 4.15 | 3.01, 2.38, 3.48 |
 | `double-failure`'s stall | 1.38, 1.55, 1.76 | 1.64, 1.54, 1.57 |
 
-The pipeline's median is 3% longer, and the ranges overlap. Against the disk it is 4.2, 4.4 and 3.9 times, where it was 3.7, 4.1 and 3.6, but that is mostly because the disk's runs were quicker.
+The pipeline's median is 3% longer, and the ranges overlap. Against the disk it is 4.2, 4.4 and 3.9 times, where it was 3.7, 4.1 and 3.6, but that is mostly because the disk's runs were quicker. That commit came before mounts took the second trip.
 
 These ran once each at `ca58ef0c`, with `--scratch /dev/shm`, and not on the old build. The first two ran side by side, as did the next two. None deposed a healthy server.
 
@@ -55,7 +75,7 @@ These ran once each at `ca58ef0c`, with `--scratch /dev/shm`, and not on the old
 | `storm` | 2.84 | 0.03 | 0.10 |
 | `double-failure` | 1.50 | 0.07 | 0.06 |
 
-The first two were stopped after 875 s, when they were still filling their journals, at 16,000 to 17,000 changes a second. **So the promise of 60 s has not been checked at full size on the mended code.** A quarter of the size means 1 GiB of journal and a quarter of the clients.
+The first two were stopped after 875 s, when they were still filling their journals, at 16,000 to 17,000 changes a second. **So the promise of 60 s has not been checked at full size on the mended code.** Alone, in its first 30 s, `long-journal` filled at 23,000 to 26,000 at `f2c5ea3f` and 20,000 to 27,000 at `938540b6`, in three runs each, so the slow filling is not new. A quarter of the size means 1 GiB of journal and a quarter of the clients.
 
 ## Each by itself
 Each bug's entry has its cost. These are the ones that a job or an operator is likely to notice. Most others add a look at `/proc` or a request on a rare path, and were not timed.
@@ -91,4 +111,56 @@ Each bug's entry has its cost. These are the ones that a job or an operator is l
 | [E1505](bug-E1505-every-process-logs-in-every-three-seconds.md) | A process leaves a silent monitor of Ceph's after up to 3.6 s |
 
 ## Not measured
-A whole rack's silence, `long-journal` and `worst-day` at full size, one rank's highest rates, and anything on separate machines.
+A whole rack's silence, `long-journal` and `worst-day` at full size, one rank's highest rates, anything on separate machines, the pipeline after `52e42752`, and the mends after `f2c5ea3f`.
+
+## The script
+```python
+"""Usage, as root: python3 small.py RANKFS [COUNT]"""
+import os, subprocess, sys, tempfile, time
+
+binary, count = os.path.abspath(sys.argv[1]), int((sys.argv[2:] or [5000])[0])
+
+def timed(label, step, times=count):
+    began = time.monotonic()
+    for n in range(times):
+        step(n)
+    print(f"{label} {time.monotonic() - began:.2f}", end="; ", flush=True)
+
+def put(name, mode):
+    with open(name, mode) as file:
+        file.write(b"x" * 100)
+
+def read(n):
+    with open(f"traced/f{n}", "rb") as file:
+        assert file.read() == b"x" * 100
+
+def writes(mount, times):
+    with open(f"{mount}/{mount}-large", "wb", buffering=0) as file:
+        timed(f"{mount} writes", lambda n: file.write(b"x" * 4096), times)
+
+def mount(name, *prefix):
+    os.mkdir(name)
+    process = subprocess.Popen([*prefix, binary, "mount", "--foreground", name], stdout=subprocess.DEVNULL)
+    while not os.path.ismount(name):
+        assert process.poll() is None
+        time.sleep(0.05)
+
+os.chdir(tempfile.mkdtemp())
+subprocess.run([binary, "up"], check=True, stdout=subprocess.DEVNULL)
+try:
+    mount("traced")
+    timed("make", lambda n: put(f"traced/f{n}", "wb"))
+    timed("read", read)
+    timed("chmod", lambda n: os.chmod(f"traced/f{n}", 0o600))
+    timed("truncate", lambda n: os.truncate(f"traced/f{n}", 50))
+    timed("rename", lambda n: os.rename(f"traced/f{n}", f"traced/g{n}"))
+    timed("remove", lambda n: os.unlink(f"traced/g{n}"))
+    timed("append", lambda n: put("traced/log", "ab"))
+    writes("traced", 10 * count)
+    subprocess.run(["umount", "traced"], check=True)
+    mount("untraced", "setpriv", "--bounding-set", "-sys_ptrace")
+    writes("untraced", count)
+finally:
+    subprocess.run(["umount", "--quiet", "--lazy", "traced", "untraced"])
+    subprocess.run([binary, "down"], stdout=subprocess.DEVNULL)
+```
