@@ -1,10 +1,10 @@
 # 447. A third check of the changed tests
 
-A model that wrote none of them read every change to an existing test, judge, model or step of CI from `b27e8e13` to `ab8ad677`. It ran no test, but read the logs of others' runs. It found changed tests inside source files by searching for assertions. No new excuse in a judge was seen to hide a breach. Each weakening has a reason, but C112's case has not been run since it last failed.
+A model that wrote none of them read every change to an existing test, judge, model or step of CI from `b27e8e13` to `ab8ad677`. It ran no test, but read the logs of others' runs. It found changed tests inside source files by searching for assertions. No new excuse in a judge was seen to hide a breach. Each weakening has a reason.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The case of C112 | Marked as starving the machine | **Weaker.** It takes 12,000 threads, but no script runs it now. Its last run failed, which showed B2005. Only a test of the rank has confirmed that mend |
+| The case of C112 | Marked as starving the machine | **Weaker.** It takes 12,000 threads, but no script runs it now. Its last run failed, which showed B2005. It was run again only after this reading, and passed |
 | B12's stalled append, and H22's client that never joins | Had to pass, and are now expected to fail. B12's stall of a minute is gone | **Weaker.** Justified: one mend hung jobs, the other lost answered changes, and both were undone. Three new tests guard against them |
 | G23's cases of killed holders | Three standbys in place of two, and the request need not fail. The status must name it | **Weaker.** Justified by G2100. An open case keeps the old demand, and is run by hand |
 | B252's dead writer | Replaced. The 20 s now hold only once it is evicted. Otherwise the limit is 60 s, by hand | **Weaker.** Justified: the short wait was B2103 |
@@ -42,4 +42,4 @@ These could still fail by chance, though none is likely:
 
 A2155's case passes even if its loss of power took nothing, and says so. The tests in `splits.rs` have never shown G630.
 
-The cases `two_mounts_both_win_one_rename` (C1) and `many_open_files_cut_a_confined_mount_off` (H4), which are run by hand, missed their time limits on a busy machine at `aa658876`. They are unchanged, and had not been run again when this was written.
+The cases `two_mounts_both_win_one_rename` (C1) and `many_open_files_cut_a_confined_mount_off` (H4), which are run by hand, missed their time limits on a busy machine at `aa658876`. They are unchanged. C1's and C112's passed afterwards: see [448](448-the-last-checks.md).

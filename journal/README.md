@@ -301,6 +301,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 431 [A second look at the proofs](431-a-second-look-at-the-proofs.md)
 - 436 [Checking the timers that were called harmless](436-checking-the-harmless-timers.md)
 - 443 [Untidy files, the last kinds of damage, and the pipeline through faults](443-untidy-files-and-the-last-kinds-of-damage.md)
+- 430 [A record of `610ec804` under faults](430-a-record-of-the-last-code.md)
+- 444 [Installing it outside the checkout](444-installing-the-last-code.md)
+- 447 [A third check of the changed tests](447-a-third-check-of-the-changed-tests.md)
+- 448 [The last checks of the mended code](448-the-last-checks.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -584,15 +588,17 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1601 | [A read hangs for minutes beside two truncations](bug-B1601-a-read-hangs-beside-two-truncations.md) | mended |
 | B1652 | [A grant does not renew a file that another user opened for the job](bug-B1652-a-grant-skips-another-users-opening.md) | mended |
 | B2000 | [The simulator's judge of contents refuses an error that is promised](bug-B2000-the-judge-of-contents-does-not-know-held-bytes.md) | mended |
-| B2001 | [Bytes are lost, a fault hangs, or stores stay unseen, if jobs use a bind and the mount's top is read-only or gone](bug-B2001-the-helper-cannot-reach-a-file-through-a-bind.md) | mended |
+| B2001 | [Bytes are lost, a fault hangs, or stores stay unseen, if jobs use a bind and the mount's top is read-only or gone](bug-B2001-the-helper-cannot-reach-a-file-through-a-bind.md) | **partly mended** |
 | B2002 | [A confirmed truncation is asked about hundreds of times beside another node's](bug-B2002-a-confirmed-truncation-is-asked-about-hundreds-of-times.md) | mended |
 | B2003 | [An append from the file's own mapping hangs](bug-B2003-an-append-from-the-files-own-mapping-hangs.md) | mended |
 | B2004 | [A killed helper is not replaced while one of its threads waits](bug-B2004-a-killed-helper-is-not-replaced.md) | mended |
 | B2005 | [Thousands of confirmed changes of one file all but stop](bug-B2005-confirmed-changes-of-one-file-go-one-at-a-time.md) | mended |
-| B2006 | [A short append from a mapping is seen 0.1 s late, even by its writer](bug-B2006-a-short-append-from-a-mapping-is-seen-late.md) | **open** |
+| B2006 | [A short append from a mapping is seen 0.1 s late, even by its writer](bug-B2006-a-short-append-from-a-mapping-is-seen-late.md) | mended |
+| B2007 | [A long append is slow in a process with thousands of mappings](bug-B2007-long-appends-are-slow-beside-many-mappings.md) | **open** |
 | B2103 | [Half a program is started while its writer's node is silent](bug-B2103-half-a-program-is-started.md) | **partly mended** |
 | B2105 | [A running program is overwritten though the monitors vouch for its node](bug-B2105-an-appellants-program-is-overwritten.md) | mended |
 | B2106 | [A program that moves to another rank is started beside its live writer](bug-B2106-a-moved-program-forgets-its-writer.md) | mended |
+| B2250 | [A running program that has moved is overwritten though the monitors vouch for its node](bug-B2250-an-appellants-moved-program-is-overwritten.md) | **open** |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -747,6 +753,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2201 | [A signal's handler that calls the C library hangs or aborts the program](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md) | mended |
 | C2202 | [In a forked child, the C library's threads take signals](bug-C2202-a-forked-childs-threads-take-signals.md) | mended |
 | C2203 | [No signal ends the C library's wait for a lock](bug-C2203-no-signal-ends-the-librarys-wait-for-a-lock.md) | mended |
+| C2252 | [Files that are exchanged in an overlay give ESTALE for good](bug-C2252-exchanged-files-in-an-overlay-give-estale.md) | **open** |
+| C2253 | [A new file in an overlay gives ESTALE for good, at a name that another has just left](bug-C2253-a-new-file-in-an-overlay-gives-estale.md) | mended |
+| C2254 | [On a mount that may not trace, `..` is still old for a second after some ordinary calls](bug-C2254-dot-dot-is-old-after-an-untraced-look-up.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -871,7 +880,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1326 | [A purge ignores a rate under 5](bug-E1326-a-purge-ignores-a-low-rate.md) | mended |
 | E1329 | [A purge that runs out of room removes files unlisted](bug-E1329-a-purge-out-of-room-removes-unlisted.md) | mended |
 | E1333 | [A recount that is cut short lifts the quota](bug-E1333-a-refused-recount-lifts-the-quota.md) | mended |
-| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | mended |
+| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | **partly mended** |
 | E1337 | [One `timeout` or hang-up makes a purge leave a batch unlisted](bug-E1337-one-timeout-is-two-signals.md) | mended |
 | E1338 | [`status` says healthy while a limit holds calls for over 10 s](bug-E1338-healthy-while-a-limit-holds-calls.md) | mended |
 | E1343 | [The health check ends jobs for a mount that it only takes for missing](bug-E1343-the-health-check-ends-jobs-for-no-fault.md) | mended |
@@ -901,6 +910,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E2153 | [An import splits a hard link whose ctime moves while it is read](bug-E2153-an-import-splits-a-hard-link.md) | mended |
 | E2156 | [After a repair and a drain, `quota list` never ends](bug-E2156-a-repair-leaves-a-stub-that-leads-to-itself.md) | mended |
 | E2158 | [The health check resumes a node without its second `noauto` mount](bug-E2158-a-node-resumes-without-its-second-mount.md) | mended |
+| E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | **open** |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -1122,6 +1132,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
 | H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **partly mended** |
 | H2052 | [Another node's rename strips a chrooted job's binds](bug-H2052-a-rename-strips-a-chrooted-jobs-binds.md) | mended |
+| H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | **open, with no attempt** |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -1157,3 +1168,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I1511 | [Chaos takes a long job for a call that still waits](bug-I1511-chaos-takes-a-long-job-for-a-hang.md) | mended |
 | I1906 | [Two cases starve all others that are run by hand](bug-I1906-two-cases-starve-the-run-by-hand.md) | mended |
 | I1909 | [The race tester's control fails by chance](bug-I1909-the-race-testers-control-fails-by-chance.md) | mended |
+| I2204 | [Tests of the benchmarks fail if a rank stalls for a fifth of a second](bug-I2204-a-benchmarks-test-has-a-fifth-of-a-second.md) | mended |

@@ -67,6 +67,13 @@ fn the_seed_with_a_pile_of_deposits_passes() {
     run_one(1275, Jobs::Order, Trace::OFF).map(drop).unwrap();
 }
 
+/// H2205 is open. A change to the protocol can deal this seed anew, and so hide it.
+#[test]
+#[should_panic(expected = "work in one turn")]
+fn a_hostile_replay_keeps_to_the_bound_on_a_turn() {
+    run_one(60_002_837, Jobs::Hostile, Trace::OFF).map(drop).unwrap();
+}
+
 #[test]
 fn thirty_seeds_of_long_outages_pass() {
     // Any change to the protocol deals these seeds anew, and few of them evict anybody. So until they have met enough, thirty
