@@ -236,7 +236,7 @@ def holder_that_no_client_can_reach(cluster, a, b):
     return made == "ok" and set(synced) == {"ok"}, seen
 
 
-def punch_and_lose_the_tail(cluster, a, b, name, holes, chunks=120):
+def punch_and_lose_the_tail(cluster, a, b, name, holes, chunks=120, tries=4):
     libc, step, here, there = ctypes.CDLL(None, use_errno=True), 4 * MIB, *multiprocessing.Pipe()
     libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
@@ -251,19 +251,30 @@ def punch_and_lose_the_tail(cluster, a, b, name, holes, chunks=120):
         there.send(sum(libc.fallocate(file, 3, n * chunks * step, chunks * step) == 0 for n in reversed(range(holes))))
         there.recv(), there.send(outcome(os.fsync, file, within=60))
 
+    def sync_and_count():
+        here.send(None)
+        synced, file = here.recv(), os.open(b / name, os.O_RDONLY)
+        left = sum(os.pread(file, 1, n * chunks * step) == b"x" for n in range(holes))
+        os.close(file)
+        return synced, left
+
     multiprocessing.Process(target=job, daemon=True).start(), here.recv()
     cluster.run("snapshot", "create", name).check_returncode()  # for its checkpoint
     cluster.run("rank", "handover", 0).check_returncode()
     here.send(None), here.recv()
     doomed, mend = servers(cluster), jam(cluster, 0)
     here.send(None)
-    assert here.poll(20) and here.recv() == holes, "the holes were not answered early"
+    if not here.poll(20):
+        # No reply has to be early, and one that is not waits for the journal. Then there is no tail to lose.
+        assert tries > 1, "the holes were never answered early"
+        mend()
+        assert here.poll(120) and here.recv() == holes, "the holes were not answered once the journal went on"
+        assert (seen := sync_and_count()) == ("ok", 0), seen
+        print(f"     a reply about {name} was not early, so the case starts over", flush=True)
+        return punch_and_lose_the_tail(cluster, a, b, name + "again", holes, chunks, tries - 1)
+    assert here.recv() == holes, "some holes were refused"
     signal_all(doomed, signal.SIGKILL), time.sleep(0.5), mend(), start_again(cluster)
-    here.send(None)
-    synced, file = here.recv(), os.open(b / name, os.O_RDONLY)
-    left = sum(os.pread(file, 1, n * chunks * step) == b"x" for n in range(holes))
-    os.close(file)
-    return synced, left
+    return sync_and_count()
 
 
 @case("A13")

@@ -1169,3 +1169,5 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I1906 | [Two cases starve all others that are run by hand](bug-I1906-two-cases-starve-the-run-by-hand.md) | mended |
 | I1909 | [The race tester's control fails by chance](bug-I1909-the-race-testers-control-fails-by-chance.md) | mended |
 | I2204 | [Tests of the benchmarks fail if a rank stalls for a fifth of a second](bug-I2204-a-benchmarks-test-has-a-fifth-of-a-second.md) | mended |
+| I2206 | [The race tester fails rankfs for a page that Linux clears](bug-I2206-the-race-tester-blames-a-page-that-linux-clears.md) | mended |
+| I2207 | [A13's case fails if a reply is not early](bug-I2207-a-case-counts-on-early-replies.md) | mended |

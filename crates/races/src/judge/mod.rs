@@ -35,6 +35,9 @@ pub enum Kind {
     /// The same, for a byte that a truncation was cutting off just then. That is only counted for `sendfile` and
     /// mappings, which copy from a page long after they have looked at the size, on a local disk too.
     ZerosBesideTruncation,
+    /// The same for a `read`, in the rest of the page in which its own node was cutting the file. Linux clears that while
+    /// readers copy it, on a local disk too, so it is only counted.
+    ZerosBesideTruncationInLastPage,
     /// The file ended, or a mapping gave SIGBUS, before a byte that was there.
     TooShort,
     /// The file had a byte that had been cut off, or never was there.
@@ -55,7 +58,10 @@ pub struct Finding {
 
 impl Finding {
     pub fn is_fault(&self) -> bool {
-        self.kind != Kind::ZerosBesideTruncation || self.way == Some(Way::Read)
+        match self.kind {
+            Kind::ZerosBesideTruncation => self.way == Some(Way::Read),
+            kind => kind != Kind::ZerosBesideTruncationInLastPage,
+        }
     }
 
     pub fn label(&self) -> String {
@@ -106,7 +112,8 @@ pub fn judge(history: &History, promise: Promise) -> Vec<Finding> {
     let mut bytes = Bytes::new(changes::of(&events, &views, history.first_size), promise);
 
     for (event, &view) in events.iter().zip(&views) {
-        if let Err((kind, at)) = check(&mut bytes, &event.call, view) {
+        let is_cleared = |at| events.iter().any(|other| clears(other, at, event));
+        if let Err((kind, at)) = check(&mut bytes, &event.call, view, is_cleared) {
             let way = if let Call::Look { way, .. } = event.call { Some(way) } else { None };
             let causes = bytes.last_changes(at, view).map(|index| format!("\n    after {}", events[index]));
             findings.push(Finding {
@@ -131,10 +138,17 @@ pub fn judge(history: &History, promise: Promise) -> Vec<Finding> {
     findings
 }
 
+/// Whether the reader's own kernel was clearing this byte for a truncation.
+fn clears(event: &Event, at: u64, read: &Event) -> bool {
+    let Call::Truncate { size } = event.call else { return false };
+    let overlaps = event.begin <= read.end && read.begin <= event.end;
+    event.node == read.node && overlaps && (size..size.next_multiple_of(PAGE)).contains(&at)
+}
+
 /// What was wrong with a call's result, and at which byte.
 type Verdict = Result<(), (Kind, u64)>;
 
-fn check(bytes: &mut Bytes, call: &Call, view: View) -> Verdict {
+fn check(bytes: &mut Bytes, call: &Call, view: View, is_cleared: impl Fn(u64) -> bool) -> Verdict {
     let ends_by = |bytes: &mut Bytes, at| {
         if bytes.may_be_absent(at, view) { Ok(()) } else { Err((Kind::TooShort, at)) }
     };
@@ -147,8 +161,14 @@ fn check(bytes: &mut Bytes, call: &Call, view: View) -> Verdict {
         Call::Look { way, range, got } => {
             let (mut at, mut excused) = (range.start, Ok(()));
             for &(value, length) in &got.0 {
-                for at in bytes.samples(at..at + length) {
+                // Zeros may go on beyond a page that was being cleared.
+                let pages =
+                    (at.next_multiple_of(PAGE)..at + length).step_by(PAGE as usize).filter(|_| value == 0);
+                for at in Vec::from_iter(bytes.samples(at..at + length).into_iter().chain(pages)) {
                     match check_byte(bytes, at, value, *way, view) {
+                        Err(Kind::ZerosBesideTruncation) if *way == Way::Read && is_cleared(at) => {
+                            excused = excused.and(Err((Kind::ZerosBesideTruncationInLastPage, at)));
+                        }
                         Err(Kind::ZerosBesideTruncation) => excused = Err((Kind::ZerosBesideTruncation, at)),
                         verdict => verdict.map_err(|kind| (kind, at))?,
                     }

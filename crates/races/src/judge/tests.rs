@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Kind, Promise, judge};
-use crate::history::{Call, Event, FILLING, History, Runs, Way, value_of};
+use crate::history::{Call, Event, FILLING, History, PAGE, Runs, Way, value_of};
 
 const SIZE: u64 = 100;
 
@@ -187,4 +187,18 @@ fn a_truncation_excuses_no_zeros_in_a_plain_read() {
         findings[0].is_fault()
     };
     assert_eq!([Way::Read, Way::Sendfile].map(is_fault), [true, false]);
+}
+
+#[test]
+fn only_the_last_page_of_a_truncation_on_the_readers_node_may_be_cleared() {
+    let is_fault = |reader, size, got: &[(u8, u64)]| {
+        let mut beside = history(vec![(0, Call::Truncate { size }), (reader, look(Way::Read, 50, got))], &[]);
+        (beside.first_size, beside.events[0].end) = (3 * PAGE, beside.events[1].end);
+        judge(&beside, Promise::default())[0].is_fault()
+    };
+    assert!(!is_fault(2, 10, &[(0, PAGE - 50), (FILLING, 1)]));
+    assert!(is_fault(1, 10, &[(0, 1)]), "on another node");
+    assert!(is_fault(2, 0, &[(0, 1)]), "in a page that goes whole");
+    assert!(is_fault(2, 10, &[(0, PAGE)]), "on into the next page");
+    assert!(is_fault(2, 10, &[(0, 1), (FILLING, PAGE), (0, 1)]), "and again in the next page");
 }
