@@ -1,42 +1,32 @@
 //! The FUSE mount.
 //!
-//! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
-//! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads read, and on which cores.
+//! [`fuse`] reads the kernel's requests and sends the replies. [`dispatch`] hands each to its operation, and [`serve`] runs that
+//! without blocking a thread. The operations are in [`live`], [`sealed`] and [`snapshots`], and work through the client library.
+//! [`cached`] repeats answers that still hold.
 //!
-//! A request does not say all about its caller, so [`groups`], [`jobs`] and [`kills`] look at its [`process`].
+//! A request does not say all about its caller, so [`callers`] looks in `/proc`.
 //!
-//! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
-//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything. Elsewhere it gets busy directories' names as [`loans`].
-//!
-//! Snapshots show under `.snap`, as the [`past`].
+//! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel_cache`].
 //!
 //! Once an eviction has robbed the client of something, the mount [stops](stop).
 
-mod answer;
-mod attach;
-mod containers;
+mod cached;
+mod callers;
 mod convert;
-mod filesystem;
-mod groups;
+mod dispatch;
+mod fuse;
 mod handles;
-mod jobs;
-mod kernel;
-mod kills;
-mod loans;
-mod mount_points;
-mod ops;
+mod helper;
+mod kernel_cache;
+mod live;
 mod options;
-mod past;
 mod predecessors;
-mod process;
 mod quotas;
 mod rate_limits;
-mod readers;
 mod sealed;
 mod serve;
+mod snapshots;
 mod stop;
-mod table;
-mod unopened;
 
 use std::{
     io,
@@ -44,7 +34,11 @@ use std::{
     sync::Arc,
 };
 
-pub use kernel::{HELPER_COMMAND, run_helper};
+pub use fuse::{
+    readers::Readers,
+    table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount},
+};
+pub use kernel_cache::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 pub use quotas::quotas;
 use rankfs_client::Client;
@@ -52,15 +46,17 @@ use rankfs_proto::{
     Caller, Core, Errno, Handle, Kind,
     access::{READ, WRITE},
 };
-pub use readers::Readers;
 pub use sealed::control::{remove_sealed, seal, seal_report};
 pub use stop::{State, state};
-pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 use tokio::sync::oneshot;
 
 use crate::{
-    attach::{Attached, Tripwire},
-    filesystem::Filesystem,
+    callers::kills,
+    dispatch::Filesystem,
+    fuse::{
+        attach::{self, Attached, Tripwire},
+        readers, table,
+    },
     sealed::Sealed,
     serve::Shared,
 };
@@ -104,7 +100,7 @@ pub struct Mount {
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
-        process::find_own_proc().map_err(Error::ForeignProc)?;
+        callers::find_own_proc().map_err(Error::ForeignProc)?;
         if options.is_open_to_strangers() {
             return Err(Error::OpenToStrangers);
         } else if options.ignores_nodefault_permissions() {
@@ -124,7 +120,7 @@ impl Mount {
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
         let guards_access = options.kernel_checks_permissions()
             && !(is_read_only && root_reads_all)
-            && process::can_see_every_check();
+            && callers::can_see_every_check();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
         shared.client.keep_killed_callers();
@@ -139,7 +135,7 @@ impl Mount {
         }
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
-        if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {
+        if options.kernel_checks_permissions() && !options.sealed && !callers::can_see_stacks() {
             tracing::warn!(
                 "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o noallow_other"
             );
@@ -167,7 +163,7 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
-        if let Err(error) = entry.set_read_ahead(filesystem::READ_AHEAD_BYTES) {
+        if let Err(error) = entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }
         Ok(Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, fallback })

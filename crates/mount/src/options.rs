@@ -126,7 +126,7 @@ impl Options {
     /// other users' files. So they are not forced on such a mount, which [is refused](Self::is_open_to_strangers) instead.
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
         let is_shared = self.allow_other && rustix::process::geteuid().is_root();
-        let is_forced = is_shared && crate::process::can_see_stacks() && !Breach::NoKernelChecks.planted();
+        let is_forced = is_shared && crate::callers::can_see_stacks() && !Breach::NoKernelChecks.planted();
         self.sealed
             || self.flags.contains(&MountOption::Dev)
             || is_forced
@@ -146,7 +146,7 @@ impl Options {
             && self.kernel_checks_permissions()
             && !self.sealed
             && self.snapshot.is_none()
-            && crate::process::can_see_every_check()
+            && crate::callers::can_see_every_check()
     }
 
     /// On a sealed tree's own mount nobody else checks, and the kernel asks only once for each list.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rankfs_client::Client;
 use rustc_hash::FxHashSet;
 
-use crate::{process, serve::Call};
+use crate::{callers, serve::Call};
 
 /// A call that fails in its walk leaves its thread noted. To forget a live one only costs that another turn.
 const MAX_NOTED: usize = 4096;
@@ -22,8 +22,8 @@ impl Call {
     pub fn paces_walks(&self) -> bool {
         self.mount.client.knows_of_limits()
             && self.mount.kernel_checks_permissions
-            && self.pid != process::UNSEEN
-            && process::can_see_stacks()
+            && self.pid != callers::UNSEEN
+            && callers::can_see_stacks()
     }
 
     pub fn is_over_its_limit(&self) -> bool {
@@ -32,9 +32,9 @@ impl Call {
 
     /// Runs a request of a thread that [is over its limit](Self::is_over_its_limit).
     pub async fn limited<T>(&self, work: impl Future<Output = T>) -> T {
-        let Some(stack) = process::stack(self.pid).await else { return work.await };
+        let Some(stack) = callers::stack(self.pid).await else { return work.await };
         let creates =
-            async || process::open_flags(self.pid).await.is_some_and(|flags| flags & libc::O_CREAT != 0);
+            async || callers::open_flags(self.pid).await.is_some_and(|flags| flags & libc::O_CREAT != 0);
         if !stack.changes_names() && !creates().await {
             return work.await;
         }

@@ -24,25 +24,23 @@ use tokio::sync::oneshot;
 
 use crate::{
     Options,
-    answer::Answer,
-    attach::canary::Canary,
-    groups::{Groups, RecentGroups},
+    callers::{
+        self,
+        groups::{Groups, RecentGroups},
+        kills::Kills,
+        mount_points::MountPoints,
+    },
+    fuse::{answer::Answer, attach::canary::Canary, readers::Readers},
     handles::Handles,
-    jobs::Jobs,
-    kernel::{Kernel, PageCache, Pages},
-    kills::Kills,
-    loans::Loans,
-    mount_points::MountPoints,
-    ops::{
+    kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
+    live::{
         BoundEntries, Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles,
-        Rehearsals,
+        Rehearsals, locks::jobs::Jobs,
     },
     options::Atimes,
-    past::{Past, is_past},
-    process,
     rate_limits::Turns,
-    readers::Readers,
     sealed::Sealed,
+    snapshots::{Past, is_past},
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -140,7 +138,7 @@ impl Shared {
     ) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
-        client.name_jobs_by(process::scheduler_job);
+        client.name_jobs_by(callers::scheduler_job);
         let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
         let is_root_squashed = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_err();
         Shared {
@@ -234,7 +232,7 @@ impl Shared {
         });
     }
 
-    /// For one that does, and so may be run again with the caller's [groups](crate::groups).
+    /// For one that does, and so may be run again with the caller's [groups](crate::callers::groups).
     pub fn serve_checked<R, T, F>(
         self: &Arc<Self>,
         request: &Request,
@@ -296,7 +294,7 @@ impl Shared {
             return self.pause(pid);
         }
         let caller =
-            Caller { process_group: Some(process::group_of(pid)), thread: Thread(pid), ..caller_of(request) };
+            Caller { process_group: Some(callers::group_of(pid)), thread: Thread(pid), ..caller_of(request) };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(

@@ -4,7 +4,7 @@ use rankfs_client::file::{Access, File};
 use rankfs_proto::Caller;
 
 use crate::{
-    kernel::SealedNode,
+    kernel_cache::SealedNode,
     serve::{Call, Result},
 };
 

@@ -8,9 +8,9 @@ use rankfs_proto::{Errno, Ino, Kind, Name, access::READ};
 
 use super::NO_OPENING;
 use crate::{
-    answer::Answer,
     convert,
-    kernel::{Role, SealedNode},
+    fuse::answer::Answer,
+    kernel_cache::{Role, SealedNode},
     serve::{Call, Result, Shared},
 };
 

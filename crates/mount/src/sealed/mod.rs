@@ -14,6 +14,7 @@ mod listings;
 mod names;
 mod trees;
 
+pub use self::trees::own_mount_top;
 pub use names::Lookup;
 use std::sync::{OnceLock, atomic::AtomicBool};
 
@@ -21,7 +22,6 @@ use fuser::FileHandle;
 use parking_lot::Mutex;
 use rankfs_client::Held;
 
-pub use self::trees::own_mount_top;
 use self::{
     control::Attempts,
     trees::{AboveRoot, Trees},

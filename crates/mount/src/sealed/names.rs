@@ -15,11 +15,10 @@ use rankfs_proto::{
 };
 
 use crate::{
-    answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING, remember},
-    convert,
-    kernel::{Found, HELPER_DIRECTORY, Node, Role, SealedNode},
-    ops::OldName,
-    process,
+    callers, convert,
+    fuse::answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING, remember},
+    kernel_cache::{Found, HELPER_DIRECTORY, Node, Role, SealedNode},
+    live::OldName,
     serve::{Call, Result, Shared},
 };
 
@@ -196,8 +195,8 @@ impl Call {
             || caller.has_unknown_groups() && core.mode & WRITABLE_BY_OTHERS != 0;
         self.mount.sealed.guards_access
             && may_be_allowed
-            && process::may_ask_about_rights(self.pid)
-            && process::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
+            && callers::may_ask_about_rights(self.pid)
+            && callers::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
     }
 }
 

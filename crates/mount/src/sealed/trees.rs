@@ -15,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Error, Options,
-    kernel::{Role, SealedNode, Tree},
+    kernel_cache::{Role, SealedNode, Tree},
     serve::{Call, Result, Shared},
 };
 
@@ -178,7 +178,7 @@ impl Shared {
                 Err(_) => continue,
             }
             let mount = self.clone();
-            _ = crate::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
+            _ = crate::fuse::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
         }
         let mut trees = self.sealed.trees.0.lock();
         if trees.get(&top.ino).is_some_and(|known| known.strong_count() == 0) {

@@ -1,0 +1,119 @@
+//! Noticing that a waiting caller has been killed.
+//!
+//! The kernel cannot abandon a request that the mount has read, and its interrupts say neither whether the signal was
+//! fatal nor anything about a process that is closing its files as it dies. So the mount looks in `/proc`. It keeps
+//! time for each thread and not for each call: a dying job makes one call for every file that it had open.
+
+use std::{iter::zip, path::Path, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::callers;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LOOKS_AT_ONCE: usize = 8;
+/// A thread that has not been looked at for this long has had no call waiting.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Kills {
+    watched: Mutex<Watched>,
+    turns: Semaphore,
+}
+
+struct Watched {
+    threads: FxHashMap<u32, Look>,
+    swept_at: Instant,
+    latest_death: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Look {
+    due_at: Instant,
+    was_dying: bool,
+}
+
+impl Kills {
+    pub fn new() -> Kills {
+        let watched = Watched { threads: FxHashMap::default(), swept_at: Instant::now(), latest_death: None };
+        Kills { watched: Mutex::new(watched), turns: Semaphore::new(LOOKS_AT_ONCE) }
+    }
+
+    /// A thread of which that is unknown is taken to live, and so is never let go before its answer.
+    pub async fn is_dying(&self, pid: u32) -> bool {
+        callers::is_dying(pid, false, &self.turns).await == Ok(true)
+    }
+
+    /// Returns only if the thread is being killed.
+    pub async fn until_dying(&self, pid: u32) {
+        loop {
+            let look = self.watched.lock().next_look(pid, Instant::now());
+            // Even a sleep that is over may take a millisecond.
+            if look.due_at > Instant::now() {
+                sleep_until(look.due_at).await;
+            }
+            let is_dying = callers::is_dying(pid, look.was_dying, &self.turns).await == Ok(true);
+            self.watched.lock().note_look(pid, Instant::now(), is_dying);
+            if is_dying {
+                return;
+            }
+        }
+    }
+}
+
+/// Returns only if the thread that waits for this mount's end is being killed. The FUSE library does not say which that is,
+/// so it must be true of all that have been waiting for any mount's end since the first look, or of those that name this path.
+pub async fn until_unmounters_are_dying(path: &Path) {
+    const FUNCTION: &str = "fuse_conn_destroy";
+    let turns = Semaphore::new(1);
+    sleep(LOOK_EVERY).await;
+    let mut waiting = callers::waiting_in(FUNCTION, None).await;
+    let names_it = join_all(waiting.iter().map(|&pid| callers::unmounts(pid, path))).await;
+    if names_it.contains(&true) {
+        waiting = zip(waiting, names_it).filter_map(|(pid, names_it)| names_it.then_some(pid)).collect();
+    }
+    while !waiting.is_empty() {
+        let are_dying = join_all(waiting.iter().map(|&pid| callers::is_dying(pid, false, &turns))).await;
+        if are_dying.iter().all(|&is_dying| is_dying == Ok(true)) {
+            return;
+        }
+        sleep(LOOK_EVERY).await;
+        waiting = callers::waiting_in(FUNCTION, Some(waiting)).await;
+    }
+    std::future::pending().await
+}
+
+impl Watched {
+    fn next_look(&mut self, pid: u32, now: Instant) -> Look {
+        if now - self.swept_at > FORGOTTEN_AFTER {
+            self.threads.retain(|_, look| now < look.due_at + FORGOTTEN_AFTER);
+            self.swept_at = now;
+        }
+        // The kernel may let a killed job's processes close the log that they share only one at a time.
+        let others_are_dying = self.latest_death.is_some_and(|at| now - at < LOOK_EVERY);
+        let due_at = if others_are_dying { now } else { now + LOOK_EVERY };
+        *self.threads.entry(pid).or_insert(Look { due_at, was_dying: false })
+    }
+
+    fn note_look(&mut self, pid: u32, now: Instant, is_dying: bool) {
+        let due_at = if is_dying { *self.latest_death.insert(now) } else { now + LOOK_EVERY };
+        self.threads.insert(pid, Look { due_at, was_dying: is_dying });
+    }
+}
+
+#[test]
+fn a_job_waits_for_one_look_however_many_calls_and_processes_it_has() {
+    let (mut watched, start) = (Kills::new().watched.into_inner(), Instant::now());
+    let due_at = start + LOOK_EVERY;
+    assert_eq!(watched.next_look(7, start).due_at, due_at);
+    assert_eq!(watched.next_look(7, start + LOOK_EVERY / 2).due_at, due_at);
+    watched.note_look(7, due_at, true);
+    assert_eq!([7, 8].map(|pid| watched.next_look(pid, due_at).due_at), [due_at; 2]);
+    watched.note_look(8, due_at, false);
+    assert_eq!(watched.next_look(8, due_at).due_at, due_at + LOOK_EVERY);
+}

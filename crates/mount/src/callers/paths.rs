@@ -1,0 +1,154 @@
+//! The paths that a waiting thread has given to its call, from its memory.
+//!
+//! Another of its threads could change them meanwhile. That could only spoil the answer to this call.
+
+use std::{
+    ffi::{CStr, OsStr},
+    fs::{self, File},
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::{Path, PathBuf},
+};
+
+use futures::future::join_all;
+
+use super::{SystemCall, files};
+use crate::fuse::readers::spawn_blocking;
+
+/// Whether it waits in an unmount that names this path, in our own mount namespace.
+pub async fn unmounts(pid: u32, path: &Path) -> bool {
+    let Some((libc::SYS_umount2, arguments)) = call_of(pid).await else { return false };
+    let (Some(named), wanted) = (path_at(pid, arguments[0]).await, path.to_owned()) else { return false };
+    let look = move || {
+        let is_here =
+            fs::read_link(files::path(pid, "ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
+        let from = fs::read_link(files::path(pid, "cwd")).ok()?;
+        let named = from.join(OsStr::from_bytes(&named));
+        // The mount has left its path by now, so this sends it no request.
+        Some(is_here && (named == wanted || named.canonicalize().ok()? == wanted))
+    };
+    matches!(spawn_blocking(look).await, Ok(Some(true)))
+}
+
+/// False only if it is seen to wait in a call that is no rename, or that is between other names than these.
+pub async fn may_be_renaming(pid: u32, old: &[u8], new: &[u8]) -> bool {
+    let (source, target) = match call_of(pid).await {
+        None => return true,
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_rename, arguments)) => (arguments[0], arguments[1]),
+        Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => (arguments[1], arguments[3]),
+        Some(_) => return false,
+    };
+    path_at(pid, source).await.is_none_or(|path| ends_with(&path, old))
+        && path_at(pid, target).await.is_none_or(|path| ends_with(&path, new))
+}
+
+/// The last name of a path, and how another process can reach the directory before it.
+pub struct Named {
+    pub dir: PathBuf,
+    pub name: Vec<u8>,
+}
+
+/// None unless it is seen to wait in a rename.
+pub async fn paths_of_rename(pid: u32) -> Option<[Named; 2]> {
+    let [old_start, old, new_start, new, ..] = match call_of(pid).await? {
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename, [old, new, ..]) => [libc::AT_FDCWD as u64, old, libc::AT_FDCWD as u64, new, 0, 0],
+        (libc::SYS_renameat | libc::SYS_renameat2, arguments) => arguments,
+        _ => return None,
+    };
+    let named = async |start: u64, address| {
+        let path = through_proc(pid, start as i32, &path_at(pid, address).await?);
+        Some(Named { dir: path.parent()?.to_owned(), name: path.file_name()?.as_bytes().to_owned() })
+    };
+    Some([named(old_start, old).await?, named(new_start, new).await?])
+}
+
+fn through_proc(pid: u32, start: i32, path: &[u8]) -> PathBuf {
+    let path = Path::new(OsStr::from_bytes(path));
+    match path.strip_prefix("/") {
+        Ok(from_root) => files::path(pid, "root").join(from_root),
+        Err(_) if start == libc::AT_FDCWD => files::path(pid, "cwd").join(path),
+        Err(_) => files::path(pid, &format!("fd/{start}")).join(path),
+    }
+}
+
+/// Whether any argument of its call is seen to be a path with `..` in it.
+pub async fn climbs(pid: u32) -> bool {
+    levels_climbed(pid).await > 0
+}
+
+/// How often the one that has most has that.
+pub async fn levels_climbed(pid: u32) -> usize {
+    let Some((_, arguments)) = call_of(pid).await else { return 0 };
+    let paths = join_all(arguments[..4].iter().map(|&address| path_at(pid, address))).await;
+    let levels = |path: &Vec<u8>| path.split(|&byte| byte == b'/').filter(|name| name == b"..").count();
+    paths.iter().flatten().map(levels).max().unwrap_or(0)
+}
+
+/// How another process can reach, through `/proc`, what a thread has named.
+pub enum Target {
+    Descriptor(PathBuf),
+    Path(PathBuf),
+}
+
+pub async fn target_of_setxattr(pid: u32) -> Option<Target> {
+    match call_of(pid).await? {
+        (libc::SYS_fsetxattr, arguments) => {
+            Some(Target::Descriptor(files::path(pid, &format!("fd/{}", arguments[0] as i32))))
+        }
+        (libc::SYS_setxattr | libc::SYS_lsetxattr, arguments) => {
+            Some(Target::Path(through_proc(pid, libc::AT_FDCWD, &path_at(pid, arguments[0]).await?)))
+        }
+        _ => None,
+    }
+}
+
+/// Whether it is known to wait in a call that makes this name.
+pub async fn is_making(pid: u32, name: &[u8]) -> bool {
+    let Some((number, arguments)) = call_of(pid).await else { return false };
+    let creates = |flags: usize| arguments[flags] as i32 & libc::O_CREAT != 0;
+    let path = match number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_creat => 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open if creates(1) => 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename | libc::SYS_link | libc::SYS_symlink => 1,
+        libc::SYS_mkdirat | libc::SYS_mknodat => 1,
+        libc::SYS_openat if creates(2) => 1,
+        libc::SYS_symlinkat => 2,
+        libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_linkat => 3,
+        _ => return false,
+    };
+    path_at(pid, arguments[path]).await.is_some_and(|path| ends_with(&path, name))
+}
+
+fn ends_with(path: &[u8], name: &[u8]) -> bool {
+    Path::new(OsStr::from_bytes(path)).ends_with(OsStr::from_bytes(name))
+}
+
+/// Whether its path ends in a slash, so that the kernel refuses anything but a directory there.
+pub async fn names_a_directory(pid: u32) -> bool {
+    let Some((_, arguments)) = call_of(pid).await else { return false };
+    // A call has its path first, or else after a descriptor, which is no address.
+    let path = match path_at(pid, arguments[0]).await {
+        None => path_at(pid, arguments[1]).await,
+        path => path,
+    };
+    path.is_some_and(|path| path.ends_with(b"/"))
+}
+
+/// Its number and arguments. None if they are unknown.
+async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 6])> {
+    SystemCall::of(pid).await.ok().map(|call| (call.number, call.arguments))
+}
+
+pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
+    let read = move || {
+        // The read ends early at memory that is not there.
+        let mut bytes = vec![0; libc::PATH_MAX as usize];
+        File::open(files::path(pid, "mem")).ok()?.read_at(&mut bytes, address).ok()?;
+        Some(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes().to_owned())
+    };
+    spawn_blocking(read).await.ok()?
+}

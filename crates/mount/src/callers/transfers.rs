@@ -1,0 +1,279 @@
+//! The `read` or `write` in which a thread waits, and the files that it has mapped.
+//!
+//! A request says neither where its bytes lie in the caller's memory, nor whether more parts will follow, nor which flags
+//! the call has. The mount sees these only in threads that it could trace, and not for io_uring. A thread can
+//! forge them, and so misplace only what it may write anyway.
+
+use std::{fs::File, io::IoSliceMut, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
+
+use bytes::Bytes;
+use nix::{
+    errno::Errno,
+    sys::uio::{RemoteIoVec, process_vm_readv},
+    unistd::Pid,
+};
+use rustc_hash::FxHashMap;
+
+use super::{Known, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
+use crate::{dispatch::MAX_TRANSFER_BYTES, fuse::readers::spawn_blocking};
+
+/// The kernel refuses a call with more.
+const MAX_BUFFERS: u64 = 1024;
+/// How many of one `io_submit`'s transfers are looked at.
+const MAX_SUBMITTED: u64 = 4096;
+/// How many of a write's first bytes tell it from the others of its `io_submit`.
+const COMPARED_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    descriptor: u64,
+    writes: bool,
+    /// Their addresses, in order.
+    pub buffers: Vec<Range<u64>>,
+    /// None for the descriptor's own position.
+    offset: Option<u64>,
+    /// Such as `RWF_APPEND`. None for the calls that can have none.
+    pub flags: Option<i32>,
+}
+
+/// A shared mapping of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mapping {
+    pub addresses: Range<u64>,
+    /// As `MAJOR:MINOR`.
+    pub device: String,
+    pub ino: u64,
+    pub offset: u64,
+    pub is_writable: bool,
+}
+
+impl Transfer {
+    /// The one in which the thread waits, or all those of its `io_submit`. The kernel runs them in turn, within that call.
+    pub async fn all_of(pid: u32) -> Known<Vec<Transfer>> {
+        aside(move || transfers(pid)).await
+    }
+
+    /// The one that a request to write these bytes to that file is a part of. `appends` says whether a transfer with
+    /// these flags takes its offset from the kernel's size.
+    ///
+    /// If the request `may_be_a_rings`, its thread can be in any other call, so the file and the bytes must match.
+    pub async fn write_of(
+        pid: u32,
+        (ino, offset): (u64, u64),
+        data: Bytes,
+        may_be_a_rings: bool,
+        appends: impl Fn(Option<i32>) -> bool + Send + 'static,
+    ) -> Known<Transfer> {
+        let find = move || {
+            let mut calls = transfers(pid)?;
+            calls.retain(|call| call.writes);
+            if calls.len() > 1 || may_be_a_rings {
+                let mut positions = FxHashMap::default();
+                calls.retain(|call| {
+                    let position =
+                        positions.entry(call.descriptor).or_insert_with(|| call.position_in(pid, ino));
+                    let Some(position) = *position else { return false };
+                    if appends(call.flags) {
+                        // Nothing says where a long one began.
+                        return call.has_at(pid, 0, &data) || call.length() > MAX_TRANSFER_BYTES.into();
+                    }
+                    let skip = offset.checked_sub(call.offset.unwrap_or(position));
+                    skip.is_some_and(|skip| call.has_at(pid, skip, &data))
+                });
+            }
+            if calls.len() > 1 {
+                calls.sort_by_cached_key(|call| {
+                    let is_alike = call.has_at(pid, 0, &data);
+                    (is_alike, is_alike && call.length() == data.len() as u64, call.length())
+                });
+            }
+            calls.pop().ok_or(Unknown::Hidden)
+        };
+        aside(find).await
+    }
+
+    /// Its descriptor's, as it was when the call began. None unless that is seen to be of this file.
+    fn position_in(&self, pid: u32, ino: u64) -> Option<u64> {
+        let info = read(pid, &format!("fdinfo/{}", self.descriptor as u32)).ok()?;
+        field(&info, "pos:").parse().ok().filter(|_| field(&info, "ino:").parse() == Ok(ino))
+    }
+
+    /// Whether its bytes from `skip` on begin as these do.
+    fn has_at(&self, pid: u32, mut skip: u64, data: &[u8]) -> bool {
+        for buffer in &self.buffers {
+            let length = buffer.end - buffer.start;
+            if skip < length {
+                let compared = (length - skip).min(data.len().min(COMPARED_BYTES) as u64);
+                return memory(pid, buffer.start + skip, compared)
+                    .is_some_and(|bytes| data.starts_with(&bytes));
+            }
+            skip -= length;
+        }
+        false
+    }
+
+    pub fn length(&self) -> u64 {
+        self.buffers.iter().fold(0, |sum, buffer| sum.saturating_add(buffer.end - buffer.start))
+    }
+
+    /// Whether the kernel will send more of this write, once `sent` bytes have brought it to the offset `end`. It stops
+    /// early at the thread's limit on the size of files, and at an address that cannot be read.
+    ///
+    /// An address in a file of the mount's own `device` is judged by the `largest_size` that the kernel may have for that inode.
+    /// A look at it could need a fill that waits for this write.
+    pub async fn goes_on(
+        &self,
+        (pid, device): (u32, &str),
+        largest_size: impl Fn(u64) -> Option<u64>,
+        sent: usize,
+        end: u64,
+    ) -> bool {
+        let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
+        let device = device.to_owned();
+        let look = move || {
+            let limits = read(pid, "limits").ok()?;
+            let limit =
+                field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
+            (end < limit.unwrap_or(u64::MAX)).then_some(())?;
+            match mapping_at(pid, next, &device) {
+                Ok(None) => can_be_read(pid, next).then_some(None),
+                mapping => Some(mapping.unwrap_or(None)),
+            }
+        };
+        let Ok(Some(mapping)) = spawn_blocking(look).await else { return false };
+        mapping.is_none_or(|it| {
+            let offset = it.offset + (next - it.addresses.start);
+            largest_size(it.ino)
+                .is_none_or(|size| offset < size.next_multiple_of(rustix::param::page_size() as u64))
+        })
+    }
+}
+
+fn can_be_read(pid: u32, at: u64) -> bool {
+    let (pid, byte) = (Pid::from_raw(pid as i32), RemoteIoVec { base: at as usize, len: 1 });
+    process_vm_readv(pid, &mut [IoSliceMut::new(&mut [0])], &[byte]) != Err(Errno::EFAULT)
+}
+
+/// The readable mapping at this address, shared or private, if it is of a file on that device.
+fn mapping_at(pid: u32, at: u64, device: &str) -> Known<Option<Mapping>> {
+    let maps = read(pid, "maps")?;
+    let mut readable =
+        maps.lines().filter_map(|line| parse_mapping_if(line, |rights| rights.starts_with('r')));
+    Ok(readable.find(|it| it.addresses.contains(&at) && it.device == device))
+}
+
+/// Those on any file system.
+pub fn read_shared_mappings(pid: u32) -> Known<Vec<Mapping>> {
+    Ok(read(pid, "maps")?.lines().filter_map(parse_mapping).collect())
+}
+
+/// It says "running" until the thread has gone to sleep for the answer.
+fn sleeping_call(pid: u32) -> Known<SystemCall> {
+    for look in 0..LOOKS_FOR_SLEEP {
+        thread::sleep(Duration::from_micros(u64::from(look) * 20));
+        let line = read(pid, "syscall")?;
+        if !line.starts_with("running") {
+            return SystemCall::parse(&line);
+        }
+    }
+    Err(Unknown::Hidden)
+}
+
+fn transfers(pid: u32) -> Known<Vec<Transfer>> {
+    Ok(match sleeping_call(pid)? {
+        SystemCall { number: libc::SYS_io_submit, arguments: [_, count, at, ..] } => {
+            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).ok_or(Unknown::Hidden)?;
+            blocks.into_iter().filter_map(|block| parse_block(pid, block)).collect()
+        }
+        call => parse_call(pid, call).into_iter().collect(),
+    })
+}
+
+/// For a `struct iocb`, as a little-endian machine lays it out.
+fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
+    const PREAD: u16 = 0;
+    const PWRITE: u16 = 1;
+    const PREADV: u16 = 7;
+    const PWRITEV: u16 = 8;
+    let [_, key_and_flags, command_and_descriptor, at, count, offset] = words_at(pid, at, 6)?[..] else {
+        return None;
+    };
+    let command = command_and_descriptor as u16;
+    let buffers = match command {
+        PREAD | PWRITE => std::iter::once(at..at.checked_add(count)?).collect(),
+        PREADV | PWRITEV => buffers_at(pid, at, count)?,
+        _ => return None,
+    };
+    Some(Transfer {
+        descriptor: command_and_descriptor >> 32,
+        writes: matches!(command, PWRITE | PWRITEV),
+        buffers,
+        offset: Some(offset),
+        flags: Some((key_and_flags >> 32) as i32),
+    })
+}
+
+fn parse_call(pid: u32, call: SystemCall) -> Option<Transfer> {
+    use libc::*;
+    let [descriptor, at, count, offset, _, flags] = call.arguments;
+    let is_any = |numbers: &[c_long]| call.is_any(numbers);
+    let buffers = if is_any(&[SYS_read, SYS_write, SYS_pread64, SYS_pwrite64]) {
+        std::iter::once(at..at.checked_add(count)?).collect()
+    } else if is_any(&[SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2]) {
+        buffers_at(pid, at, count)?
+    } else {
+        return None;
+    };
+    let has_offset = !is_any(&[SYS_read, SYS_write, SYS_readv, SYS_writev]) && offset != u64::MAX;
+    let flags = is_any(&[SYS_preadv2, SYS_pwritev2]).then_some(flags as i32);
+    let writes = is_any(&[SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2]);
+    Some(Transfer { descriptor, writes, buffers, offset: has_offset.then_some(offset), flags })
+}
+
+fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
+    let words = words_at(pid, at, 2 * count.min(MAX_BUFFERS))?;
+    words.as_chunks().0.iter().map(|&[start, length]| Some(start..start.checked_add(length)?)).collect()
+}
+
+fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
+    Some(memory(pid, at, 8 * count)?.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
+}
+
+pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    File::open(path(pid, "mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
+    Some(bytes)
+}
+
+pub fn parse_mapping(line: &str) -> Option<Mapping> {
+    parse_mapping_if(line, |rights| rights.ends_with('s'))
+}
+
+fn parse_mapping_if(line: &str, has_rights: fn(&str) -> bool) -> Option<Mapping> {
+    let mut words = line.split_whitespace();
+    let (start, end) = words.next()?.split_once('-')?;
+    let rights = words.next().filter(|rights| has_rights(rights))?;
+    let (offset, device) = (hex(words.next()?)?, device_in_maps(words.next()?)?);
+    let (addresses, ino) = (hex(start)?..hex(end)?, words.next()?.parse().ok()?);
+    Some(Mapping { addresses, device, ino, offset, is_writable: rights.contains('w') })
+}
+
+pub(super) fn device_in_maps(word: &str) -> Option<String> {
+    let (major, minor) = word.split_once(':')?;
+    Some(format!("{}:{}", hex(major)?, hex(minor)?))
+}
+
+fn hex(digits: &str) -> Option<u64> {
+    u64::from_str_radix(digits, 16).ok()
+}
+
+#[test]
+fn only_shared_mappings_count() {
+    let parse = |rights| parse_mapping(&format!("7f00-8f00 {rights} 00002000 00:34 99    /mnt/a b"));
+    let (addresses, device) = (0x7f00..0x8f00, "0:52".into());
+    assert_eq!(
+        parse("rw-s"),
+        Some(Mapping { addresses, device, ino: 99, offset: 0x2000, is_writable: true })
+    );
+    assert_eq!(parse("rw-p"), None);
+}

@@ -1,0 +1,125 @@
+//! The walks that do more than pass through directories.
+//!
+//! A rename or an `rmdir` must look its names up, because the workarounds in [`kernel`](crate::kernel_cache) go by what those
+//! look-ups found. A call that the mount does not know may be either.
+//!
+//! So must a *privileged* caller, in any directory that is closed to it. That is one whom the kernel lets through any directory
+//! and the ranks do not: a squashed root, or another user with a capability.
+
+use std::{sync::Arc, time::Duration};
+
+use fuser::INodeNo;
+use rankfs_proto::{Caller, Errno, Name};
+use rustc_hash::FxHashSet;
+use tokio::time::sleep;
+
+use super::Loans;
+use crate::callers::{self, Purpose, UNSEEN};
+
+/// How often a thread is looked at, until it has left its call.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const MAX_CHECKED: usize = 16_384;
+
+pub(super) struct Walk {
+    purpose: Purpose,
+    pub privileged: Option<Caller>,
+    call: Option<String>,
+    /// Counts the checks of its thread.
+    serial: u64,
+    /// The directories that its thread has checked in calls that the mount does not know.
+    checked: FxHashSet<INodeNo>,
+}
+
+impl Walk {
+    pub fn must_look_up(&self, dir: INodeNo, name: &Name) -> bool {
+        matches!(&self.purpose, Purpose::Change(names) if names.contains(name)) || self.checked.contains(&dir)
+    }
+}
+
+impl Loans {
+    /// The first thing for any request for a directory's attributes.
+    pub async fn begin_check(self: &Arc<Self>, thread: u32, privileged: Option<Caller>, id: INodeNo) {
+        let (purpose, call) = match Purpose::of(thread).await {
+            (Purpose::Stack, _) => return self.close().await,
+            (Purpose::Pass, call) if privileged.is_none() => (Purpose::Pass, call),
+            _ if self.kernel.is_the_helper(thread) => return,
+            // It may be about to stack a mount.
+            (_, None) if thread == UNSEEN => {
+                let mut book = self.book.lock();
+                return book.close().into_iter().for_each(|name| self.begin_recall(&mut book, name));
+            }
+            seen => seen,
+        };
+        let mut book = self.book.lock();
+        if purpose == Purpose::Pass && privileged.is_none() && !book.walks.contains_key(&thread) {
+            return;
+        }
+        let (serial, mut checked) = match book.walks.remove(&thread) {
+            Some(last) => (last.serial + 1, last.checked),
+            None => {
+                tokio::spawn(self.clone().await_end(thread));
+                Default::default()
+            }
+        };
+        if purpose == Purpose::Unknown {
+            // No one call checks nearly so many, and `check_not_lent` catches a rename that this makes us miss.
+            if checked.len() >= MAX_CHECKED {
+                checked.clear();
+            }
+            checked.insert(id);
+            book.doubt_names_in(id);
+        } else {
+            checked.clear();
+        }
+        if let Purpose::Change(names) = &purpose {
+            names.iter().for_each(|name| book.doubt_name(name));
+        }
+        book.walks.insert(thread, Walk { purpose, privileged, call, serial, checked });
+    }
+
+    /// An overlay asks this of each layer, even of a mount's top, which it reaches with no check.
+    pub async fn note_statfs(self: &Arc<Self>, thread: u32) {
+        if thread == UNSEEN || Purpose::of(thread).await.0 == Purpose::Stack {
+            self.close().await;
+        }
+    }
+
+    /// The kernel would move a lent name to where nobody knows of it. A rename gets so far only if the mount has
+    /// misread its call. It is made to walk again, and that walk has to ask.
+    pub fn check_not_lent(&self, place: &(INodeNo, Name)) -> Result<(), Errno> {
+        let mut book = self.book.lock();
+        if !book.has_name(place) {
+            return Ok(());
+        }
+        book.doubt_name(&place.1);
+        Err(Errno::Stale)
+    }
+
+    async fn await_end(self: Arc<Self>, thread: u32) {
+        let latest = |walk: &Walk| (walk.call.clone(), walk.serial);
+        loop {
+            sleep(LOOK_EVERY).await;
+            let seen = latest(&self.book.lock().walks[&thread]);
+            if callers::has_left(thread, seen.0.as_deref()).await {
+                let mut book = self.book.lock();
+                if book.walks[&thread].serial == seen.1 {
+                    book.walks.remove(&thread);
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Ends lending for good.
+    async fn close(self: &Arc<Self>) {
+        loop {
+            let recalled = self.recalled.notified();
+            {
+                let mut book = self.book.lock();
+                let Some(&name) = book.close().first() else { return };
+                self.begin_recall(&mut book, name);
+            }
+            recalled.await;
+        }
+    }
+}

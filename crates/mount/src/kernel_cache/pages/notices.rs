@@ -1,0 +1,101 @@
+//! The notices that wait for a page's lock, each sent by a thread of its own.
+//!
+//! The page may belong to a request that is waiting for the notice. Nothing says so, but the thread then sleeps in the kernel.
+
+use std::{
+    ops::Range,
+    os::fd::{AsRawFd, OwnedFd},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use fuser::{INodeNo, Notifier};
+use tokio::task::JoinHandle;
+
+use super::{Kernel, sweeps::ALL};
+use crate::callers;
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+const LOOKS_AT_A_SLEEPER: u32 = 3;
+
+/// It goes on if this is dropped.
+pub(super) struct Notice {
+    sending: JoinHandle<()>,
+    /// Once it has one.
+    thread: Arc<OnceLock<u32>>,
+    looks_asleep: u32,
+}
+
+impl Notice {
+    /// Dirty pages are written back first.
+    pub fn drop_pages(kernel: &Kernel, id: INodeNo, range: Range<u64>) -> Notice {
+        let notifier = kernel.waiting_notifier();
+        Notice::send(move || {
+            notifier.into_iter().for_each(|notifier| drop_pages(&notifier, id, range.clone()))
+        })
+    }
+
+    /// The kernel has at least this size by the time that the notice is done or asleep. It also discards the attributes that
+    /// it has asked for.
+    pub fn raise_size(kernel: &Kernel, id: INodeNo, size: u64) -> Notice {
+        let connection = kernel.waiting_notifier().and(kernel.connection.get().cloned());
+        Notice::send(move || connection.into_iter().for_each(|it| begin_to_store(&it, id, size - 1)))
+    }
+
+    fn send(send: impl FnOnce() + Send + 'static) -> Notice {
+        let thread = Arc::new(OnceLock::new());
+        let own_thread = thread.clone();
+        let sending = crate::fuse::readers::spawn_blocking(move || {
+            own_thread.get_or_init(|| rustix::thread::gettid().as_raw_pid() as u32);
+            send();
+        });
+        Notice { sending, thread, looks_asleep: 0 }
+    }
+
+    pub async fn done(self) {
+        _ = self.sending.await;
+    }
+
+    /// Waits a moment, and says whether it is done. It must not be called again then.
+    pub async fn is_done_soon(&mut self) -> bool {
+        tokio::time::timeout(LOOK_EVERY, &mut self.sending).await.is_ok()
+    }
+
+    /// Waits until it is done, or has been asleep at several looks in a row at which nothing else `explains` that.
+    pub async fn done_or_blocked(mut self, explains: impl Fn() -> bool) {
+        while self.looks_asleep < LOOKS_AT_A_SLEEPER && !self.is_done_soon().await {
+            let is_asleep =
+                self.thread.get().is_some_and(|&thread| callers::is_runnable(thread) == Ok(false));
+            self.looks_asleep = if is_asleep && !explains() { self.looks_asleep + 1 } else { 0 };
+        }
+    }
+}
+
+/// It waits for write-backs and for reads of those pages, which the runtime must answer. It fails only if the kernel has
+/// forgotten the inode or the mount, and then there are no pages.
+pub(super) fn drop_pages(notifier: &Notifier, id: INodeNo, range: Range<u64>) {
+    let length = if range.end == ALL.end { 0 } else { range.end - range.start };
+    _ = notifier.inval_inode(id, range.start as i64, length as i64);
+}
+
+/// Sends the notice that stores a byte at this offset, but with no address for the byte. The kernel raises its size to cover
+/// the byte before it fails to copy that, so nothing that a program has stored there is overwritten. It waits for the page's lock.
+#[allow(unsafe_code, reason = "no slice can stand for bytes that cannot be read")]
+fn begin_to_store(connection: &OwnedFd, id: INodeNo, offset: u64) {
+    const FUSE_NOTIFY_STORE: u32 = 4;
+    const HEAD_BYTES: u32 = 40;
+    let head = [
+        [HEAD_BYTES + 1, FUSE_NOTIFY_STORE].map(u32::to_ne_bytes).concat(),
+        // A notice answers no request.
+        [0, id.0, offset].map(u64::to_ne_bytes).concat(),
+        // The count of bytes, and padding.
+        [1, 0].map(u32::to_ne_bytes).concat(),
+    ]
+    .concat();
+    let parts = [
+        libc::iovec { iov_base: head.as_ptr().cast_mut().cast(), iov_len: head.len() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads the parts, and checks their addresses.
+    unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
+}

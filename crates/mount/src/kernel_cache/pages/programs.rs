@@ -1,0 +1,73 @@
+//! Keeps a program that runs with its owner's rights from being given somebody else's code.
+//!
+//! A local disk refuses to start a program that is open for writing. Here another client may go on to write, which takes
+//! the program's privileges. But the kernel would read the new bytes into the process that has them, or would start it by the mode that it last heard of.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use rankfs_proto::{
+    Core, Errno,
+    attr::{SET_GID, SET_UID},
+};
+
+use crate::kernel_cache::Kernel;
+
+/// What a program gains by being run.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Privileges {
+    uid: Option<u32>,
+    gid: Option<u32>,
+    capabilities: Option<Bytes>,
+}
+
+/// It runs for as long as this is kept.
+pub struct PrivilegedProgram {
+    pub version: u64,
+    pub privileges: Privileges,
+}
+
+#[derive(Default)]
+pub(in crate::kernel_cache) struct Programs {
+    /// The kernel has been told of a set-id bit at some time.
+    was_set_id: bool,
+    running: Vec<Weak<PrivilegedProgram>>,
+}
+
+impl Privileges {
+    pub fn new(core: &Core, capabilities: Option<Bytes>) -> Privileges {
+        let with = |bit: u16, id| (core.mode & bit != 0).then_some(id);
+        Privileges { uid: with(SET_UID, core.uid), gid: with(SET_GID, core.gid), capabilities }
+    }
+}
+
+impl Programs {
+    pub fn note_mode(&mut self, mode: u16) {
+        self.was_set_id |= mode & (SET_UID | SET_GID) != 0;
+    }
+}
+
+impl Kernel {
+    /// For the opening by which a program is run. None if it has no privileges.
+    pub async fn begin_program(
+        &self,
+        id: INodeNo,
+        program: PrivilegedProgram,
+    ) -> Result<Option<Arc<PrivilegedProgram>>, Errno> {
+        let is_set_id = program.privileges.uid.or(program.privileges.gid).is_some();
+        if !is_set_id && self.inodes.with(id, |known| known.programs.was_set_id) {
+            self.renew_attributes(id).await.map_err(|_| Errno::Busy)?;
+        }
+        let program = (program.privileges != Privileges::default()).then(|| Arc::new(program));
+        self.inodes.with(id, |known| {
+            known.programs.running.retain(|running| running.strong_count() > 0);
+            known.programs.running.extend(program.as_ref().map(Arc::downgrade));
+        });
+        Ok(program)
+    }
+
+    pub fn privileged_programs(&self, id: INodeNo) -> Vec<Arc<PrivilegedProgram>> {
+        self.inodes.with(id, |known| known.programs.running.iter().filter_map(Weak::upgrade).collect())
+    }
+}

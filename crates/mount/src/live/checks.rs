@@ -1,0 +1,159 @@
+//! A directory's attributes, on a mount whose kernel checks permissions.
+//!
+//! It asks for them at each step of a path, in the same words as for a `stat`. A `stat` needs the counts and times,
+//! which only the directory's own rank has. A check needs only what other ranks keep shadows of, and must not wait for
+//! rank 0. Nothing tells the two apart but the thread's stack in the kernel, so that is read if
+//! the rank is slow, or if the directory changes so often that each step would be a request.
+
+use std::{pin::pin, time::Duration};
+
+use fuser::{FileHandle, INodeNo};
+use rankfs_client::Read;
+use rankfs_proto::{Attr, Caller, Core, Errno};
+use tokio::time::timeout;
+
+use crate::{
+    callers,
+    kernel_cache::{HELPER_DIRECTORY, names::loans::Loans},
+    serve::{Call, Result, Shared},
+};
+
+const PATIENCE: Duration = Duration::from_millis(25);
+/// Functions of the kernel.
+pub(super) const CHECK: &str = "fuse_permission";
+const WALK: &str = "link_path_walk";
+
+impl Call {
+    /// The mount's loans, if this request is the helper's, for a recall.
+    pub fn recall(&self) -> Option<&Loans> {
+        self.mount.loans.as_deref().filter(|loans| loans.is_recalling(self.pid))
+    }
+
+    /// For any GETATTR. None makes the kernel begin its walk again.
+    pub async fn answer_getattr(
+        self,
+        id: INodeNo,
+        file: Option<FileHandle>,
+        is_within_a_walk: bool,
+    ) -> Result<Option<Attr>> {
+        let Shared { kernel, loans, .. } = &*self.mount;
+        let Some(loans) = loans.as_ref().filter(|_| id != HELPER_DIRECTORY && kernel.directory(id).is_some())
+        else {
+            return self.getattr_or_check(id, file, is_within_a_walk).await;
+        };
+        if loans.is_recalling(self.pid) {
+            return Ok(loans.answer_recalls_check(self.pid, id));
+        }
+        loans.begin_check(self.pid, self.privileged(), id).await;
+        let is_in_place = is_within_a_walk || id == INodeNo::ROOT || loans.vouches_for_way_to(id);
+        let Some(attr) = self.getattr_or_check(id, file, is_in_place).await? else { return Ok(None) };
+        loans.end_check(self.pid, id, &attr.core).await;
+        Ok(Some(attr))
+    }
+
+    /// The caller with its groups, if the kernel lets it through directories that the ranks do not.
+    fn privileged(&self) -> Option<Caller> {
+        let is_privileged = if self.caller.is_root() {
+            self.mount.is_root_squashed
+        } else {
+            callers::may_override_modes(self.pid)
+        };
+        is_privileged.then(|| {
+            let mut call = self.clone();
+            call.learn_groups();
+            call.caller
+        })
+    }
+
+    async fn getattr_or_check(
+        &self,
+        id: INodeNo,
+        file: Option<FileHandle>,
+        is_within_a_walk: bool,
+    ) -> Result<Option<Attr>> {
+        let (kernel, pid) = (&self.mount.kernel, self.pid);
+        kernel.check_not_misled(pid, id).await?;
+        let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
+            let attr = self.clone().getattr(id, file.is_some()).await?;
+            if let Some(open) = file.and_then(|file| self.mount.open_files.get(file).ok()) {
+                // A read through the cache that begins beyond this size would find the end, and never reach us.
+                if open.file.is_unreadable() {
+                    return Err(Errno::Io);
+                }
+                self.note_size_asked(&open, &attr).await;
+            }
+            if file.is_none() {
+                self.check_not_asked_to_write(&attr).await?;
+                self.check_mode_is_not_wider(&attr.core).await?;
+            }
+            self.check_squashed(&attr.core).await?;
+            // A file that is reached through `/proc/self/fd` has had no look-up.
+            if self.mount.kernel_checks_permissions
+                && kernel.has_new_permissions(id)
+                && self.mount.files.is_open(attr.handle.ino)
+                && callers::waits_in(pid, CHECK).await == Ok(true)
+            {
+                kernel.renew_permissions(id, &attr.core).await;
+            }
+            return Ok(Some(attr));
+        };
+        if id == HELPER_DIRECTORY {
+            return Ok(Some(known));
+        }
+        self.rehearse_if_renaming().await;
+        self.mount.bound_entries.await_move_for(pid).await;
+        if !is_within_a_walk {
+            self.follow_moves_above(id).await?;
+        }
+        let attr = self.directory_attr(id).await?;
+        self.check_not_asked_to_write(&attr).await?;
+        self.check_mode_is_not_wider(&attr.core).await?;
+        self.check_squashed(&attr.core).await?;
+        if kernel.may_judge_by_old_permissions(id, pid).await
+            && callers::waits_in(pid, WALK).await == Ok(true)
+        {
+            kernel.note_second_walk(pid).await;
+            return Ok(None);
+        }
+        Ok(Some(attr))
+    }
+
+    /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.
+    pub async fn check_squashed(&self, core: &Core) -> Result<()> {
+        let Shared { client, kernel_checks_permissions, .. } = &*self.mount;
+        if *kernel_checks_permissions
+            && self.caller.is_root()
+            && self.mount.is_root_squashed
+            && let Some(wanted) = callers::rights_asked_about(self.pid).await
+            && client.may(&self.caller, wanted, core) == Err(Errno::Denied)
+        {
+            return Err(Errno::Denied);
+        }
+        Ok(())
+    }
+
+    async fn directory_attr(&self, id: INodeNo) -> Result<Attr> {
+        let (client, kernel, node) = (&self.mount.client, &self.mount.kernel, self.handle(id)?);
+        let mut whole = pin!(self.clone().getattr(id, false));
+        let mut is_damaged = false;
+        if client.cached(&self.caller, &Read::GetAttr { node }).is_some() || kernel.is_time_to_ask(id) {
+            match timeout(PATIENCE, &mut whole).await {
+                // Damage may have taken only the counts, which a check does without.
+                Ok(Err(Errno::Io)) => is_damaged = true,
+                Ok(attr) => return attr,
+                Err(_) => kernel.note_wait_in_vain(),
+            }
+        }
+        let is_a_check = match self.mount.loans {
+            Some(_) => callers::checker_waits_in(self.pid, CHECK).await,
+            None => callers::waits_in(self.pid, CHECK).await,
+        };
+        if is_a_check == Ok(true)
+            && let Ok(core) = client.core(&self.caller, node).await
+            && let Some(attr) = kernel.answer_check(id, self.pid, core)
+        {
+            return Ok(attr);
+        }
+        if is_damaged { Err(Errno::Io) } else { whole.await }
+    }
+}

@@ -1,0 +1,5 @@
+//! Binds and overlays, which containers put on the mount.
+
+pub mod bound_entries;
+pub mod bound_files;
+pub mod overlay_modes;

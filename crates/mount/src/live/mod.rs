@@ -1,0 +1,31 @@
+//! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
+
+mod acls;
+mod atimes;
+mod attributes;
+mod checks;
+pub mod containers;
+mod contents;
+mod directories;
+mod held_stores;
+mod holes;
+pub mod locks;
+mod mappings;
+mod moves;
+mod names;
+mod open_files;
+mod rehearsals;
+mod removals;
+mod set_id;
+mod writes;
+
+pub use acls::MaybeAcl;
+pub use attributes::Xattr;
+pub use containers::bound_entries::BoundEntries;
+pub use contents::{OpenFile, Source};
+pub use directories::{ListingShares, OpenDirectory};
+pub use locks::{LockWaits, Locked, directory_locks::DirectoryLocks, handover::Closings};
+pub use moves::OldName;
+pub use open_files::OpenFiles;
+pub use rehearsals::Rehearsals;
+pub use removals::Unlinked;
