@@ -140,6 +140,6 @@ fn no_stored_type_of_a_release_has_been_altered() {
 #[test]
 fn the_maps_format_rises_with_the_stores() {
     let (store, map) = (rankfs_database::FORMAT_VERSION, rankfs_proto::control::MAP_FORMAT);
-    let (released_store, released_map) = (13, 6);
+    let (released_store, released_map) = (14, 7);
     assert!(store == released_store || map > released_map);
 }
