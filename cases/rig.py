@@ -42,6 +42,16 @@ def needs_an_old_kernel(function):
     return function
 
 
+class NotStaged(Exception):
+    """The fault that a case is about did not come about, so it has no verdict. Only such a case is tried again."""
+
+
+def staged(holds, what):
+    """For a condition of the staging alone. Never give it something that the system promises."""
+    if not holds:
+        raise NotStaged(what)
+
+
 def on(prepare):
     """prepare(cluster) runs before `up`, and returns more words for it."""
 
