@@ -44,21 +44,19 @@ def a_seal_leaves_binds_and_overlays_alone(cluster, a, b):
 
 @case("H1415")
 def a_file_that_is_bound_read_only_stays_so_through_another_nodes_rename(cluster, a, b):
-    """Each file has a second name, so its bind cannot follow."""
-    shell(a, "echo good | tee back moved hidden other; mkdir links; ln back moved hidden links")
+    """Each file's directory goes too, so its bind cannot follow."""
+    shell(a, "mkdir 0 1 2; echo good | tee 0/back 1/moved 2/hidden other")
 
     def changes(path):
         calls = [(path.write_text, "bad"), (path.chmod, 0o777), (os.link, path, a / "link"), (path.unlink,)]
         return {outcome(*call) for call in [*calls, (os.rename, a / "other", path), (os.truncate, path, 0)]}
 
     def work():
-        for name in "back", "moved":
+        for name in "0/back", "1/moved":
             bind(a / name, a / name, "-o", "ro")
-        bind("/dev/null", a / "hidden")
-        for name in "back", "moved", "hidden":
-            os.rename(b / name, b / f"{name}.new")
-        assert not (a / "back").exists()
-        os.rename(b / "back.new", b / "back")
+        bind("/dev/null", a / "2/hidden")
+        shell(b, "mv 0/back back; mv 1/moved moved.new; mv 2/hidden hidden.new; rmdir 0 1 2")
+        assert not any((a / name).exists() for name in "012")
         refusals = [changes(a / "back"), changes(a / "moved.new"), outcome((a / "hidden.new").read_text)]
         outside = ["nsenter", "-m", "-t", str(os.getppid()), "touch", a / "back"]
         return [*refusals, outcome((a / "back").read_text), subprocess.run(outside, check=False).returncode]
@@ -168,7 +166,6 @@ def write_after(moves, a, b):
 
 
 @case("C1419")
-@expected_to_fail
 def a_container_keeps_a_bound_files_other_name_once_the_bound_one_is_removed(_cluster, a, b):
     shell(b, "echo good > input; ln input renamed")
     return (seen := write_after("rm input", a, b)) == 3, seen
@@ -355,8 +352,15 @@ def moving_a_bind_renames_no_file_of_a_directory_that_has_just_come_there(_clust
 
 
 @case("H1415")
-@expected_to_fail
 def a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace(_cluster, a, b):
     shell(a, "touch input; ln input other"), bind(a / "input", a / "input", "-o", "ro")
     os.rename(b / "input", b / "moved")
-    return (seen := outcome((a / "moved").write_text, "bad")) == "EROFS", seen
+    seen = [outcome((a / name).write_text, "new") for name in ("other", "moved", "other")]
+    return seen == [3, "EROFS", 3], seen
+
+
+@case("H1415")
+@expected_to_fail
+def a_bind_follows_a_file_with_a_name_that_its_node_has_not_seen(_cluster, a, b):
+    shell(b, "echo good > input; ln input cached")
+    return (seen := write_after("mv input renamed", a, b)) == "EROFS", seen

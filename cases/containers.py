@@ -1,6 +1,6 @@
-"""What containers need: files without a name, whiteouts, overlays, and root of a user namespace. Most compare a mount with a local disk.
+"""What containers need: files without a name, and root of a user namespace. Most compare a mount with a local disk.
 
-SEED, STEPS and ROUNDS in the environment vary the random ones.
+SEED and STEPS in the environment vary the random ones.
 """
 
 import ctypes
@@ -11,14 +11,13 @@ import os
 import random
 import signal
 import stat
-import subprocess
 import time
 
 from access import local_disk, mount_with
 from rig import await_inodes, become, case
 
 LIBC = ctypes.CDLL(None, use_errno=True)
-NEW_MOUNTS, NEW_USERS, AT_FDCWD, WHITEOUT = 0x20000, 0x10000000, -100, 4
+NEW_MOUNTS, NEW_USERS, AT_FDCWD = 0x20000, 0x10000000, -100
 OWNER, FIRST_SUBORDINATE = 7001, 100_000
 
 
@@ -100,59 +99,6 @@ def random_steps(top, users, seed, link=os.link):
     return answers
 
 
-def through_an_overlay(top, mapped, users, has_capabilities=True):
-    def work():
-        for name in ["lower", "upper", "work", "merged", "lower/a", "lower/b", "lower/a/a", "lower/b/a"]:
-            (home / name).mkdir()
-        for name in ["c", "a/b", "a/c", "b/b", "b/c"]:
-            (home / "lower" / name).write_text(name)
-        (home / "lower/a").chmod(0o1777), (home / "lower/b").chmod(0o555)
-        options = f"lowerdir={home}/lower,upperdir={home}/upper,workdir={home}/work" + ",userxattr" * (
-            mapped is not None
-        )
-        answers = []
-        for seed in range(int(os.environ.get("ROUNDS", "2")) if has_capabilities else 1):
-            checked(LIBC.mount(b"none", bytes(home / "merged"), b"overlay", 0, options.encode()))
-            if not has_capabilities:
-                checked(LIBC.capset((ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()))
-            answers += random_steps(home / "merged", users, seed + int(os.environ.get("SEED", "0")), link=os.rename)
-            LIBC.setfsuid(0), LIBC.setfsgid(0), LIBC.umount(bytes(home / "merged"))
-        return answers
-
-    (home := top / "home").mkdir()
-    os.chown(home, OWNER, OWNER)
-    return apart(work, mapped=mapped)
-
-
-@case("C581")
-def roots_overlay_serves_other_users_as_on_a_disk(cluster, a, b):
-    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, None, [0, 5, 6]))
-
-
-@case("C581")
-def a_users_overlay_serves_its_containers_users_as_on_a_disk(cluster, a, b):
-    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, 100, [0, 5, 6]))
-
-
-@case("C581")
-def a_users_overlay_serves_a_job_without_capabilities_as_on_a_disk(cluster, a, b):
-    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, 0, [0], has_capabilities=False))
-
-
-@case("C581")
-def programs_work_side_by_side_in_an_overlay(cluster, a, b):
-    """Hard links are refused there, since the kernel would lose a file with its first name. Git does without them."""
-    script = """set -e; mkdir lower upper work merged; cp -r /usr/include/linux/netfilter lower/src
-        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none merged; cd merged
-        for n in 1 2 3; do (for i in $(seq 30); do echo $i > new$n; mv new$n latest$n; stat latest$n; cat latest$n; done) & all+=($!); done
-        for job in "${all[@]}"; do wait "$job"; done
-        git init -q; git add src; git -c user.name=a -c user.email=a@example.org commit -qm one
-        sed -i s/define/x/ src/x*.h; rm -r src; git checkout -q .; git fsck; diff -r src ../lower/src
-        echo kept > first; ln first second || cp first second; rm first; cat second"""
-    ran = subprocess.run(["unshare", "-m", "bash", "-c", script], cwd=a, capture_output=True, text=True, check=False)
-    return ran.returncode == 0 and (b / "upper/second").read_text() == "kept\n", ran.stderr[-500:]
-
-
 @case("C581")
 def root_of_a_user_namespace_has_the_rights_that_it_has_on_a_disk(cluster, a, b):
     def work(top):
@@ -213,38 +159,3 @@ def a_file_without_a_name_outlasts_a_takeover_and_goes_once_it_is_closed(cluster
     os.close(named), os.close(dropped)
     await_inodes(cluster, 2)
     return is_whole and cluster.run("check").returncode == 0, f"whole: {is_whole}"
-
-
-@case("C581")
-def a_rename_and_its_whiteout_outlast_a_takeover_together(cluster, a, b):
-    holder = cluster.status()["ranks"][0]["pid"]
-    for nth in range(300):
-        (a / f"old{nth}").write_text(str(nth))
-        checked(LIBC.renameat2(AT_FDCWD, bytes(a / f"old{nth}"), AT_FDCWD, bytes(a / f"new{nth}"), WHITEOUT))
-        if nth == 200:
-            os.kill(holder, signal.SIGKILL)
-    pairs = [
-        ((top / f"old{nth}").lstat(), (top / f"new{nth}").read_text() == str(nth))
-        for nth in range(300)
-        for top in (a, b)
-    ]
-    wrong = sum((old.st_mode, old.st_rdev, is_moved) != (stat.S_IFCHR, 0, True) for old, is_moved in pairs)
-    return not wrong and cluster.run("check").returncode == 0, f"{wrong} are wrong"
-
-
-@case("C540")
-def a_file_that_gets_its_name_in_an_overlay_stays_readable(cluster, a, b):
-    """A clear refusal will do, since programs then make the file with a name."""
-
-    def work():
-        os.chdir(a)
-        for layer in ("lower", "upper", "work", "merged"):
-            os.mkdir(layer)
-        checked(LIBC.mount(b"none", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work"))
-        if (file := outcome(os.open, "merged", os.O_TMPFILE | os.O_RDWR)) == "ENOTSUP":
-            return file
-        os.write(file, b"kept"), give_name(file, a / "merged/f")
-        return [outcome((a / "merged/f").read_bytes) for _ in range(2)]
-
-    seen = apart(work)
-    return seen in ("ENOTSUP", [b"kept", b"kept"]), seen

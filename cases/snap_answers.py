@@ -4,13 +4,15 @@ import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
+from pathlib import Path
 
 from access import mount_with, result_of
 from binds import rank_1_stopped
 from cluster import seconds_until
 from containers import outcome
 from retention import restore
-from rig import case, expected_to_fail, on
+from rig import case, on
 from snap_directories import ALICE, shell, snapshot
 
 
@@ -108,18 +110,6 @@ def snap_follows_a_mounts_root_through_renames(cluster, a, _):
     return seen == ["earlier\n", "ours\n"], seen
 
 
-@case("F1409")
-def mkdir_p_under_snap_changes_nothing_and_tar_still_unpacks_a_real_one(cluster, a, b):
-    shell(a, "mkdir -p project/results source/.snap/inner empty/.snap; echo 42 > project/results/table", ALICE)
-    snapshot(cluster, "create", "monday")
-    shell(a, "mkdir -p project/.snap/monday/results; mkdir -p project/.snap/monday", ALICE)
-    seen = [os.listdir(b / "project"), outcome(os.listdir, b / "project/.snap/monday/results")]
-    if seen != [["results"], ["table"]]:
-        return False, seen
-    shell(a, "for tree in source empty; do tar -cC $tree . | tar -xC project; rm -r project/.snap; done", ALICE)
-    return os.listdir(a / "project/.snap") == ["monday"], seen
-
-
 @case("F1408")
 @on(lambda _: ["--standbys", 0])
 def snap_of_a_new_root_waits_for_no_other_rank(cluster, a, _):
@@ -141,18 +131,19 @@ def snap_of_a_root_that_was_in_a_closed_home_stays_closed(cluster, a, _):
 
 
 @case("F1409")
-def mkdir_p_under_a_removed_snapshot_hides_no_other(cluster, a, b):
-    shell(a, "mkdir -p project/results; echo 42 > project/results/table")
-    snapshot(cluster, "create", "monday"), shell(a, "mkdir -p project/.snap/sunday/results || true")
-    seen = outcome(os.listdir, b / "project/.snap/monday/results")
-    return seen == ["table"], seen
+def mkdir_p_under_snap_makes_nothing_and_hides_no_snapshot(cluster, a, b):
+    shell(a, "mkdir -p project/results; echo 42 > project/results/table", ALICE)
+    shell(a, "refused 'not permitted' mkdir -p project/.snap/monday/results", ALICE)
+    snapshot(cluster, "create", "monday")
+    shell(a, "mkdir -p project/.snap/monday/results; refused denied mkdir -p project/.snap/sunday/results", ALICE)
+    seen = [outcome(os.listdir, b / "project" / path) for path in (".", ".snap", ".snap/monday/results")]
+    return seen == [["results"], ["monday"], ["table"]], seen
 
 
 @case("F1409")
-@expected_to_fail
-def tar_unpacks_a_path_through_snap_where_that_snapshot_shows(cluster, a, _):
-    shell(a, "mkdir project restore; echo 42 > project/table")
-    snapshot(cluster, "create", "monday")
-    shell(a, "tar -cC project .snap/monday | tar -xC restore || true")
-    seen = outcome((a / "restore/.snap/monday/table").read_text)
-    return seen == "42\n", seen
+def nothing_can_be_named_snap(_cluster, a, b):
+    shell(a, "mkdir dir; touch file")
+    makers = [os.mkdir, os.mkfifo, Path.touch, partial(os.symlink, "file"), partial(os.link, a / "file")]
+    makers += [partial(os.rename, a / name) for name in ("dir", "file")]
+    seen = {outcome(make, a / ".snap") for make in makers}, sorted(os.listdir(b))
+    return seen == ({"EPERM"}, ["dir", "file"]), seen

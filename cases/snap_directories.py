@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+from access import mount_with
 from rig import become, case
 
 ALICE, BOB = 1234, 1235
@@ -101,23 +102,13 @@ def snap_opens_no_door_that_was_or_is_shut(cluster, a, b):
 
 
 @case("F570")
-def a_real_snap_is_an_entry_like_any_other(cluster, a, b):
-    shell(a, "mkdir -p old/.snap one two three; echo mine > old/.snap/file")
+def a_real_snap_from_a_mount_with_nosnap_can_be_read_renamed_and_removed(cluster, a, b):
+    shell(mount_with(cluster, "c", "nosnap"), "mkdir -p one/.snap two; echo mine | tee one/.snap/file > two/.snap")
     snapshot(cluster, "create", "s")
-    shell(
-        a,
-        """
-        ls one/.snap/s two/.snap/s three/.snap/s
-        mkdir one/.snap; echo file > two/.snap; echo moved > three/x""",
-    )
-    os.rename(a / "three/x", a / "three/.snap")
-    shell(
-        b,
-        """
-        [ "$(cat old/.snap/file two/.snap three/.snap .snap/s/old/.snap/file | xargs)" = "mine file moved mine" ]
-        [ -z "$(ls one/.snap)" ]; rmdir one/.snap; [ "$(ls one/.snap)" = s ]; rm -r old one two three""",
-    )
-    return True, "it can be made, read and removed"
+    shell(a, """[ "$(cat one/.snap/file two/.snap .snap/s/one/.snap/file | xargs)" = "mine mine mine" ]""")
+    shell(a, "mv one/.snap one/kept; rm two/.snap")
+    seen = [os.listdir(b / path) for path in ("one/.snap", "two/.snap", "one/kept")]
+    return seen == [["s"], ["s"], ["file"]], seen
 
 
 @case("F571")

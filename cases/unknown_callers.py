@@ -12,7 +12,6 @@ import resource
 import select
 import signal
 import subprocess
-import sys
 import threading
 import time
 from pathlib import Path
@@ -326,20 +325,6 @@ def descriptions_locks_of_32_bits_give_no_deadlock(cluster, a, b):
     ).returncode
     assert status != 100
     return status == 0, f"the locks gave {errno.errorcode.get(status, 'no error')}"
-
-
-@case("C1008")
-def a_core_dump_is_whole_without_default_permissions(cluster, a, b):
-    def dump_in(directory):
-        directory.mkdir()
-        subprocess.run(
-            ["prlimit", "--core=unlimited", sys.executable, "-c", "import os; os.abort()"], cwd=directory, check=False
-        )
-        return sum(path.stat().st_size for path in directory.iterdir())
-
-    assert dump_in(cluster.folder / "local"), "this machine's core_pattern names no file in the working directory"
-    size = dump_in(mount_by(cluster, "c", [], "-o", "nodefault_permissions") / "job")
-    return size > 0, f"the core file has {size} bytes"
 
 
 @case("A1031")

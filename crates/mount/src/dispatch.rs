@@ -42,7 +42,7 @@ const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time. Nor is `FUSE_ATOMIC_O_TRUNC`: the kernel would cut
 /// its pages some time after the answer to the `open`, with nothing to keep stores and write-backs away meanwhile.
-const CAPABILITIES: [InitFlags; 11] = [
+const CAPABILITIES: [InitFlags; 12] = [
     // The rank applies the umask, since a default list overrides it.
     InitFlags::FUSE_DONT_MASK,
     InitFlags::FUSE_POSIX_LOCKS,
@@ -59,6 +59,8 @@ const CAPABILITIES: [InitFlags; 11] = [
     // The rank clears set-id bits. With the second form of this the kernel would not look for capabilities, and only
     // that look tells a caller's truncation from its own.
     InitFlags::FUSE_HANDLE_KILLPRIV,
+    // A handle would last only for as long as this kernel keeps the inode, so NFS must not export the mount.
+    InitFlags::FUSE_NO_EXPORT_SUPPORT,
 ];
 
 pub struct Filesystem(pub Arc<Shared>);
@@ -162,7 +164,7 @@ impl fuser::Filesystem for Filesystem {
             return Canary::answer_lookup(id, reply);
         }
         let (name, pid) = (name_of(name), req.pid());
-        if self.0.past.may_have(&self.0.kernel, dir, &name) {
+        if self.0.past.may_have(dir, &name) {
             return self.0.serve_checked(req, reply, OnceRefused, move |call| call.find_in_past(dir, name.clone()));
         }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));

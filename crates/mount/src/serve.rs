@@ -8,7 +8,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc,
     },
     time::Duration,
@@ -92,7 +92,6 @@ pub struct Shared {
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
     pub recent_groups: RecentGroups,
-    pub has_made_a_whiteout: AtomicBool,
     /// Whom to tell that the mount is ending. It drops what it is sent once all changes are safe.
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
     kills: Kills,
@@ -168,7 +167,6 @@ impl Shared {
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
-            has_made_a_whiteout: AtomicBool::new(false),
             canary: Canary::default(),
             on_unmount: Mutex::default(),
             kills: Kills::new(),

@@ -3,24 +3,22 @@
 //! Their [powers](rankfs_proto::powers) are not in a request. Like [groups](crate::callers::groups), they are read only when the answer
 //! depends on them. The thread is waiting for that answer, so it cannot change namespaces between two looks.
 //!
-//! An overlay keeps one of our kernel's entries for each file, and fails with ESTALE for good once that entry's name leads to
-//! another node. So it is given no stand-in, and cannot give a file a second name, which might outlive the first (journal 290).
+//! An overlay can have only its lower layers here. It fails on a file for good once the kernel has dropped that file's entry,
+//! which a mount cannot prevent while names are changing (journal 487).
 
 use std::{
     ops::Range,
     sync::{LazyLock, atomic::Ordering::Relaxed},
 };
 
-use fuser::INodeNo;
 use rankfs_proto::{
-    Caller, Errno, Ino, Kind, Name,
+    Caller, Errno,
     powers::{FSETID, OF_AN_OVERLAY, OVER_FILES},
 };
 
 use crate::{
     callers::{self, SystemCall},
-    kernel_cache::Found,
-    serve::{Call, Result, Shared},
+    serve::{Call, Result},
 };
 
 /// A thread as it is by itself, whatever an overlay makes of it.
@@ -48,10 +46,6 @@ fn id_map(pid: u32, file: &str) -> IdMap {
 }
 
 impl Call {
-    pub async fn is_under_a_writable_overlay(&self) -> bool {
-        self.mount.has_made_a_whiteout.load(Relaxed) && Box::pin(self.is_under_an_overlay()).await
-    }
-
     pub async fn may_be_under_an_overlay(&self) -> bool {
         self.mount.sealed.may_be_a_layer.load(Relaxed)
             && Box::pin(callers::stack(self.pid)).await.is_none_or(|stack| stack.is_under_an_overlay())
@@ -65,45 +59,18 @@ impl Call {
             })
     }
 
-    /// The file that an overlay's entry at this name would be of, if its look-up has only just come.
-    pub fn overlays_file_at(&self, dir: INodeNo, name: &Name) -> Option<Ino> {
-        let kernel = self.mount.has_made_a_whiteout.load(Relaxed).then_some(&self.mount.kernel)?;
-        match kernel.file_at(&(dir, name.clone())) {
-            Some((id, _)) => Some(kernel.handle(id).ok()?.ino),
-            None if kernel.directory_at(dir, name).is_some() => None,
-            None => Some(kernel.departed_from(dir, name)?.handle.ino),
-        }
-    }
-
-    /// For such a look-up that has overlapped this mount's rename of the file. It must hear that the entry is good.
-    pub async fn renamed_under_an_overlay(&self, dir: INodeNo, name: &Name, file: Ino) -> Option<Found> {
-        let Shared { client, files, kernel, .. } = &*self.mount;
-        let found = kernel.departed_from(dir, name).filter(|found| found.handle.ino == file)?;
-        if found.core.kind == Kind::Directory || !self.revalidates_for_an_overlay().await {
-            return None;
-        }
-        let core = files.core_with_own_writes(file, client.core(&self.caller, found.handle).await.ok()?);
-        Some(Found { core, counts: None, ..found })
-    }
-
     async fn is_under_an_overlay(&self) -> bool {
         callers::stack(self.pid).await.is_some_and(|stack| stack.is_under_an_overlay())
     }
 
-    /// An overlay would keep the entry that has no name, and fail on it once the file had one. Programs then use a named file.
-    pub async fn allow_unnamed(&self) -> Result<()> {
-        let is_in_an_overlay = self.mount.has_made_a_whiteout.load(Relaxed)
-            && callers::stack(self.pid).await.is_some_and(|stack| stack.makes_an_overlays_unnamed_file());
-        if is_in_an_overlay { Err(Errno::Unsupported) } else { Ok(()) }
-    }
-
-    /// A writable overlay tries one as it is mounted. It is refused if its later calls could not be told from others.
-    pub fn allow_whiteout(&self) -> Result<()> {
-        if self.pid == callers::UNSEEN || !callers::can_see_stacks() {
-            return Err(Errno::Invalid);
+    /// An overlay tries one in its writable layer as it is mounted, and the kernel refuses the overlay if that fails.
+    pub async fn refuse_whiteout(&self) -> Errno {
+        if self.is_under_an_overlay().await {
+            tracing::warn!(
+                "refused an overlay whose writable layer is on this mount: use fuse-overlayfs, or a local disk"
+            );
         }
-        self.mount.has_made_a_whiteout.store(true, Relaxed);
-        Ok(())
+        Errno::Invalid
     }
 
     /// For any `statfs`, which an overlay asks of each layer as it is mounted.
@@ -136,19 +103,6 @@ impl Call {
             has_fsetid: own.capabilities as u32 & FSETID != 0,
             is_in_a_container: id_map(self.pid, "uid_map") != *OWN_UIDS,
         })
-    }
-
-    /// In a set-gid directory, an overlay asks in the name of that directory's group. Then the caller becomes the thread
-    /// itself, with its true groups. Says whether it has.
-    pub async fn undo_overlays_group(&mut self) -> bool {
-        if !self.is_under_a_writable_overlay().await {
-            return false;
-        }
-        let is_regrouped = |it: &Thread| it.user.uid == self.caller.uid && it.user.gid != self.caller.gid;
-        let Some(thread) = self.thread().filter(is_regrouped) else { return false };
-        self.caller = thread.user;
-        self.learn_powers().await;
-        true
     }
 
     /// Says whether the caller has any.

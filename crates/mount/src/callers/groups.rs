@@ -123,7 +123,6 @@ impl Call {
             };
             if !self.await_groups().await
                 && (mem::replace(&mut knows_powers, true) || !Box::pin(self.learn_powers()).await)
-                && !Box::pin(self.undo_overlays_group()).await
             {
                 return Err(refusal);
             }

@@ -36,10 +36,7 @@ pub use self::{
         Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read,
         unless_stuck,
     },
-    paths::{
-        Named, Target, climbs, is_making, levels_climbed, may_be_renaming, names_a_directory,
-        paths_of_rename, target_of_setxattr, unmounts,
-    },
+    paths::{Named, climbs, levels_climbed, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
     purposes::{Purpose, has_left},
     transfers::{Mapping, Transfer, parse_mapping, read_shared_mappings},
 };
@@ -433,16 +430,6 @@ pub struct Stack(String);
 impl Stack {
     pub fn is_under_an_overlay(&self) -> bool {
         self.0.contains(" ovl_")
-    }
-
-    /// An overlay is copying a file or a directory from a lower layer.
-    pub fn copies_up(&self) -> bool {
-        self.0.contains(" ovl_copy_up")
-    }
-
-    /// An overlay's caller has asked for `O_TMPFILE`, and not the overlay itself for a copy.
-    pub fn makes_an_overlays_unnamed_file(&self) -> bool {
-        self.0.contains(" ovl_tmpfile")
     }
 
     /// Its look-up is of a name for which the kernel has an entry.

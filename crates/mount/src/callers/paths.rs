@@ -85,44 +85,6 @@ pub async fn levels_climbed(pid: u32) -> usize {
     paths.iter().flatten().map(levels).max().unwrap_or(0)
 }
 
-/// How another process can reach, through `/proc`, what a thread has named.
-pub enum Target {
-    Descriptor(PathBuf),
-    Path(PathBuf),
-}
-
-pub async fn target_of_setxattr(pid: u32) -> Option<Target> {
-    match call_of(pid).await? {
-        (libc::SYS_fsetxattr, arguments) => {
-            Some(Target::Descriptor(files::path(pid, &format!("fd/{}", arguments[0] as i32))))
-        }
-        (libc::SYS_setxattr | libc::SYS_lsetxattr, arguments) => {
-            Some(Target::Path(through_proc(pid, libc::AT_FDCWD, &path_at(pid, arguments[0]).await?)))
-        }
-        _ => None,
-    }
-}
-
-/// Whether it is known to wait in a call that makes this name.
-pub async fn is_making(pid: u32, name: &[u8]) -> bool {
-    let Some((number, arguments)) = call_of(pid).await else { return false };
-    let creates = |flags: usize| arguments[flags] as i32 & libc::O_CREAT != 0;
-    let path = match number {
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_creat => 0,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open if creates(1) => 0,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename | libc::SYS_link | libc::SYS_symlink => 1,
-        libc::SYS_mkdirat | libc::SYS_mknodat => 1,
-        libc::SYS_openat if creates(2) => 1,
-        libc::SYS_symlinkat => 2,
-        libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_linkat => 3,
-        _ => return false,
-    };
-    path_at(pid, arguments[path]).await.is_some_and(|path| ends_with(&path, name))
-}
-
 fn ends_with(path: &[u8], name: &[u8]) -> bool {
     Path::new(OsStr::from_bytes(path)).ends_with(OsStr::from_bytes(name))
 }

@@ -86,8 +86,6 @@ const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
-/// Its outcome is the mode that the kernel has at a path, from the mount's top or from `/`.
-const MODE: &str = "mode";
 /// Its outcome is the inode number at a path from `/`, if that leads into the mount.
 const NUMBER: &str = "number";
 /// It has two paths, with a zero byte between them.
@@ -225,23 +223,6 @@ impl Kernel {
     pub(crate) async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
         self.drop_pending_answers(id);
         self.helper.look_up(id, 0).await
-    }
-
-    /// Has the kernel ask for the mode of an inode whose lock may be held, and gives the mode that it then has.
-    pub async fn renew_mode(&self, id: INodeNo) -> io::Result<u16> {
-        let path = if self.directory(id).is_some() {
-            // The last step has the kernel check the directory.
-            self.directory_path(id).ok_or(io::ErrorKind::NotFound)?.join(".")
-        } else {
-            self.look_up_anew(id).await?;
-            Path::new(&self.helper.directory_name).join(format!("{UNHEEDED}{}", id.0))
-        };
-        self.renew_mode_at(&path).await
-    }
-
-    /// The same by a path, which may also lead from `/` through an overlay.
-    pub async fn renew_mode_at(&self, path: &Path) -> io::Result<u16> {
-        self.helper.send(MODE, &hexadecimal(path)).await.map(|mode| mode as u16 & 0o7777)
     }
 
     pub async fn number_at(&self, path: &Path) -> io::Result<u64> {
@@ -536,17 +517,6 @@ fn kernels_size(path: &Path, flags: AtFlags) -> rustix::io::Result<i64> {
     statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).map(|found| found.stx_size as i64)
 }
 
-fn kernels_mode(top: &Path, path: &Path) -> rustix::io::Result<i64> {
-    let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let node = if path.is_absolute() {
-        open(path, flags, mode).and_then(|node| rustix::fs::fstat(&node).map(|_| node))
-    } else {
-        openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
-    }?;
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    statx(node, "", flags, StatxFlags::MODE).map(|found| found.stx_mode.into())
-}
-
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -570,7 +540,6 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let number = id.trim_start_matches(UNHEEDED).to_owned();
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
         let (fsyncs, counts_links) = (errand == FSYNC, errand == LINKS);
-        let mode_at = (errand == MODE).then(|| path_from_hexadecimal(id));
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let (own_device, open_number) = (device.clone(), number.parse().ok());
         let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
@@ -628,7 +597,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let number_at = (errand == NUMBER).then(|| (path_from_hexadecimal(id), device.clone()));
         let rename = (errand == RENAME).then(|| path_from_hexadecimal(id));
         let bound_walk = walk.clone();
-        let uses_its_directory = match (walk.as_ref().or(mode_at.as_ref()), &number_at, &rename, &again) {
+        let uses_its_directory = match (&walk, &number_at, &rename, &again) {
             (Some(path), ..) => path.starts_with(directory_name(secret)),
             others => matches!(others, (None, None, None, None)),
         };
@@ -648,9 +617,6 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             }
             if let Some(path) = &walk {
                 return walk_from(top, path);
-            }
-            if let Some(path) = &mode_at {
-                return kernels_mode(top, path);
             }
             run_on(&top.join(&way), false)
         };

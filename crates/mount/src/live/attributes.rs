@@ -144,7 +144,7 @@ impl Call {
         let truncation = set.size.map(|_| pages.begin_truncation(self.pid));
         // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
         let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };
-        let mut attr = self.setattr_sparing_copies(id, set).await?;
+        let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if let Some(truncation) = truncation {
             openings.iter().for_each(|open| open.file.note_begun());
             pages.answer_truncation(truncation, self.pid, attr.core.size).await;
@@ -289,7 +289,7 @@ impl Call {
     }
 
     pub async fn setxattr(
-        mut self,
+        self,
         id: INodeNo,
         name: Name,
         value: Option<Bytes>,
@@ -305,10 +305,6 @@ impl Call {
         };
         let handle = self.handle(id)?;
         self.check_lost_binds(id, true).await?;
-        // The kernel has seen the privilege. An overlay uses its own for these, under its caller's ids.
-        if name.starts_with(b"trusted.overlay.") {
-            self.caller.uid = 0;
-        }
         // A later write-back would take them away.
         if value.is_some() && *name == *CAPABILITIES {
             self.mount.kernel.write_back(id).await?;
@@ -319,7 +315,6 @@ impl Call {
             // The kernel tries this in the caller's name before a write, a truncation or a chown, even one that will be
             // refused. The rank takes them with the change itself, and this is the only error that lets it go on.
             Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
-            Ok(()) if Which::named(&name) == Some(Which::Access) => self.show_mode_to_overlay(id).await,
             changed => changed,
         }
     }

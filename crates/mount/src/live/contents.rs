@@ -166,7 +166,6 @@ impl Call {
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
         self.caller.umask = umask;
-        self.allow_unnamed().await?;
         let (node, access) = (NewNode::unnamed(mode), Access::from_flags(flags));
         let made = self.mount.files.make(&self.caller, (self.handle(dir)?, b""), node, access).await;
         let (file, attr) = made.map_err(|errno| self.gone_if_stale(errno))?;

@@ -124,9 +124,7 @@ impl Call {
             return None;
         }
         // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
-        if self.is_under_a_writable_overlay().await
-            || !callers::may_be_renaming(self.pid, &old, place.1).await
-        {
+        if !callers::may_be_renaming(self.pid, &old, place.1).await {
             kernel.note_no_rename(self.pid);
             return None;
         }
@@ -204,6 +202,7 @@ impl Call {
     }
 
     pub async fn make(mut self, dir: INodeNo, name: Name, node: NewNode, umask: u16) -> Result<Found> {
+        self.mount.past.check_not_reserved(&name)?;
         self.caller.umask = umask;
         let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
         Ok(Found::new(dir, name, made.map_err(|error| self.gone_if_stale(error))?.outcome))
@@ -219,6 +218,7 @@ impl Call {
         umask: u16,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
+        self.mount.past.check_not_reserved(&name)?;
         self.caller.umask = umask;
         let Shared { client, kernel, .. } = &*self.mount;
         loop {
@@ -236,14 +236,9 @@ impl Call {
     }
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
+        self.mount.past.check_not_reserved(&name)?;
         let file = self.handle(id)?;
         self.check_lost_binds(id, true).await?;
-        if self.is_under_a_writable_overlay().await {
-            let core = self.mount.client.core(&self.caller, file).await?;
-            if !(core.is_unnamed() || core.is_whiteout()) {
-                return Err(Errno::NotPermitted);
-            }
-        }
         self.check_protected_link(file).await.map_err(|errno| self.gone_if_stale(errno))?;
         _ = self.mount.kernel.write_back(id).await;
         self.mount.files.commit_to_name(&self.caller, file.ino).await?;

@@ -65,10 +65,11 @@ impl Call {
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
-            RenameFlags::RENAME_WHITEOUT => self.allow_whiteout().map(|()| RenameMode::Whiteout)?,
+            RenameFlags::RENAME_WHITEOUT => return Err(self.refuse_whiteout().await),
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
+        self.mount.past.check_not_reserved(&to.1)?;
         if let Some(loans) = &self.mount.loans {
             loans.check_not_lent(&from).and(loans.check_not_lent(&to))?;
         }
@@ -88,9 +89,8 @@ impl Call {
         if mode == RenameMode::Exchange {
             self.commit_named(target).await?;
         }
-        // The others leave neither name empty.
-        let leaves = matches!(mode, RenameMode::Replace | RenameMode::NoReplace);
-        let kept_file = self.file_whose_entry_matters(&from, source).await;
+        let leaves = mode != RenameMode::Exchange;
+        let kept_file = self.open_file_at(&from, source);
         let departure = leaves.then(|| self.mount.kernel.begin_departure(from.clone(), kept_file)).flatten();
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
@@ -101,7 +101,7 @@ impl Call {
             expected: [Expected::Anything, replaced],
         };
         let unlinked = match mode {
-            RenameMode::Replace | RenameMode::Whiteout => self.unlinking((to.0, &to_name), rename).await?,
+            RenameMode::Replace => self.unlinking((to.0, &to_name), rename).await?,
             _ => {
                 self.mount.kernel.note_no_rename(self.pid);
                 self.change_names(rename(Expected::Anything)).await.map(|()| Unlinked::Yes)?
@@ -125,16 +125,11 @@ impl Call {
         }
     }
 
-    /// One that is open, or that an overlay keeps.
-    async fn file_whose_entry_matters(
-        &self,
-        asked: &(INodeNo, Name),
-        place: (Handle, &[u8]),
-    ) -> Option<INodeNo> {
+    fn open_file_at(&self, asked: &(INodeNo, Name), place: (Handle, &[u8])) -> Option<INodeNo> {
         let Shared { files, kernel, .. } = &*self.mount;
         // The cache may have lost what the rename's own look-up found.
         let file = kernel.file_given_at(self.pid, asked).or_else(|| self.file_at(place))?;
-        (files.is_open(file) || self.is_under_a_writable_overlay().await).then(|| kernel.id(file))
+        files.is_open(file).then(|| kernel.id(file))
     }
 
     /// So that the file is whole when it appears under another name. It fails while a full store keeps it from that.
@@ -162,7 +157,6 @@ impl Call {
         };
         let removal = kernel.begin_removal(self.pid, place, look_up).await;
         if let Some(victim) = removal.victim_in_doubt().await
-            && !self.is_under_a_writable_overlay().await
             && self.check_remove(place.0, victim).await.is_ok()
         {
             removal.repeat_with_stand_in();

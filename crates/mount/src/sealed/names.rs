@@ -75,14 +75,7 @@ impl Call {
             tree.note_loose_name(dir, &name);
         }
         let had = self.mount.kernel.directory_at(dir, &name);
-        let overlays_file = self.overlays_file_at(dir, &name);
         let found = self.clone().lookup(dir, name.clone()).await;
-        if let Some(file) =
-            overlays_file.filter(|&file| !found.as_ref().is_ok_and(|it| it.handle.ino == file))
-            && let Some(found) = Box::pin(self.renamed_under_an_overlay(dir, &name, file)).await
-        {
-            return Ok(Lookup::Ordinary(found));
-        }
         if matches!(found, Err(Errno::NotFound)) && self.would_detach_mounts(dir, &name).await {
             return Ok(Lookup::Interrupted);
         }

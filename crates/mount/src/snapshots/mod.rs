@@ -1,12 +1,11 @@
 //! `.snap` in any directory: what was at that path in each snapshot.
 //!
-//! No listing has it. A look-up finds it only if the directory has no real entry of that name, and the caller is not about
-//! to make one. All below it is apart from the rest of the mount, with node ids and clients of its own. Nothing there ever
+//! No listing has it, and nothing can be given its name here. A real entry of that name, from a mount with `nosnap` or from
+//! an import, hides it. All below it is apart from the rest of the mount, with node ids and clients of its own. Nothing there ever
 //! changes, so none of the workarounds in [`kernel`](crate::kernel_cache) is needed. The kernel keeps no name, so each caller's
 //! permissions are checked at each step, as they were in the snapshot.
 
 mod clients;
-mod mistakes;
 mod names;
 mod nodes;
 mod numbers;
@@ -23,12 +22,11 @@ use rankfs_proto::Errno;
 pub use self::nodes::is_past;
 use self::{
     clients::Clients,
-    mistakes::Makers,
     nodes::{Node, Nodes},
     numbers::Numbers,
     reads::Opened,
 };
-use crate::{Options, handles::Handles, kernel_cache::Kernel, serve::Result};
+use crate::{Options, handles::Handles, serve::Result};
 
 const NAME: &[u8] = b".snap";
 
@@ -37,7 +35,6 @@ pub struct Past {
     /// The directory of the file system that appears at the mount point.
     root: String,
     clients: Arc<Clients>,
-    makers: Makers,
     nodes: Mutex<Nodes>,
     numbers: Mutex<Numbers>,
     opened: Handles<Opened>,
@@ -49,7 +46,6 @@ impl Past {
             is_shown: options.snap && !options.sealed && options.snapshot.is_none(),
             root: options.root.clone(),
             clients: Clients::new(present),
-            makers: Makers::default(),
             nodes: Mutex::default(),
             numbers: Mutex::default(),
             opened: Handles::new(),
@@ -57,9 +53,13 @@ impl Past {
     }
 
     /// Whether a look-up may lead here.
-    pub fn may_have(&self, kernel: &Kernel, dir: INodeNo, name: &[u8]) -> bool {
-        is_past(dir)
-            || self.is_shown && (name == NAME || kernel.position(dir).is_some_and(|at| *at.name == *NAME))
+    pub fn may_have(&self, dir: INodeNo, name: &[u8]) -> bool {
+        is_past(dir) || self.is_shown && name == NAME
+    }
+
+    /// For a name that is about to be made. Otherwise `mkdir -p .snap/monday` would hide the snapshots, on every node.
+    pub fn check_not_reserved(&self, name: &[u8]) -> Result<()> {
+        if self.is_shown && name == NAME { Err(Errno::NotPermitted) } else { Ok(()) }
     }
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {

@@ -12,11 +12,10 @@ use rankfs_proto::{
 };
 
 use super::{
-    NAME, is_past,
+    is_past,
     nodes::{Index, Inode, Node, Way},
 };
 use crate::{
-    callers,
     fuse::answer::{Answer, GENERATION, NO_CACHING},
     sealed::Lookup,
     serve::{Call, Result, Shared},
@@ -33,11 +32,7 @@ pub enum Found {
 impl Call {
     pub async fn find_in_past(self, dir: INodeNo, name: Name) -> Result<Found> {
         if !is_past(dir) {
-            return if *name == *NAME {
-                self.find_index(dir, name).await
-            } else {
-                self.find_in_real(dir, name).await
-            };
+            return self.find_index(dir, name).await;
         }
         match self.mount.past.node(dir)? {
             Node::Index(index) => self.find_snapshot(dir, &index, &name).await,
@@ -49,7 +44,7 @@ impl Call {
         }
     }
 
-    pub(super) async fn find_snapshot(&self, dir: INodeNo, index: &Index, name: &Name) -> Result<Found> {
+    async fn find_snapshot(&self, dir: INodeNo, index: &Index, name: &Name) -> Result<Found> {
         let named = self.snapshots().await?.into_iter().find(|it| *it.name.as_bytes() == **name);
         let Snapshot { id: snapshot, time, .. } = named.ok_or(Errno::NotFound)?;
         let mut attr = self.top(index, snapshot).await?;
@@ -58,7 +53,7 @@ impl Call {
         Ok(Found::Past(dir, Node::Inode(Inode { index: dir, snapshot, attr }.into())))
     }
 
-    pub(super) fn index_in(&self, dir: INodeNo) -> Result<Arc<Index>> {
+    fn index_in(&self, dir: INodeNo) -> Result<Arc<Index>> {
         let (ino, path) = (self.handle(dir)?.ino, self.path_to(dir).ok_or(Errno::NotFound)?);
         Ok(self.mount.past.nodes.lock().index_in((dir, ino), path))
     }
@@ -67,10 +62,6 @@ impl Call {
         match self.clone().find(dir, name.clone()).await {
             Err(Errno::NotFound) | Ok(Lookup::AbsentForGood) => {}
             real => return Ok(Found::Present(self.pid, real?.into())),
-        }
-        if callers::is_making(self.pid, &name).await {
-            self.mount.past.makers.note(self.pid, dir);
-            return Err(Errno::NotFound);
         }
         self.learn_groups();
         let index = self.index_in(dir)?;

@@ -127,6 +127,10 @@ impl Kernel {
             .collect()
     }
 
+    pub fn count_names_of(&self, id: INodeNo) -> usize {
+        self.file_entries.0.lock().by_file.get(&id).map_or(0, |names| names.all.len())
+    }
+
     /// A few of a file's names, and the time by which any others were last found.
     pub fn recent_names_of(&self, id: INodeNo) -> (Vec<Place>, Option<Instant>) {
         match self.file_entries.0.lock().by_file.get(&id) {

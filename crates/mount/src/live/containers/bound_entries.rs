@@ -101,7 +101,7 @@ impl BoundEntries {
 }
 
 impl Shared {
-    /// For an entry with mounts on it, whose file has left that name for its only other.
+    /// For an entry with mounts on it, whose file has left that name for one that the kernel has not had.
     pub(in crate::live) fn note_stranded(&self, file: INodeNo, place: &Place, is_covered: bool) {
         if !self.kernel_checks_permissions
             || !callers::can_see_stacks()

@@ -1,8 +1,9 @@
 //! Files that have something mounted on them, as a container's read-only input has.
 //!
 //! When another client renames such a file, its entry is [made to follow](super::bound_entries). But that can fail, and then the
-//! truth about the old name detaches the mount. So the container is also refused what the mount kept it from, for as long
-//! as it lives. See journals 381 and 412.
+//! truth about the old name detaches the mount. So if the file has no other name, the container is also refused what the mount
+//! kept it from, for as long as it lives. An `open` does not say by which name it has come, so a file with several names gets
+//! no such refusal. See journals 381, 412 and 487.
 
 use std::{
     sync::Arc,
@@ -139,15 +140,18 @@ impl Shared {
         place: &(INodeNo, Name),
         found_at: Instant,
     ) -> Option<()> {
-        // It may have been renamed even if it has fewer names than it had.
         let (had, links) = (self.kernel.last_counts(id).links.max(1), self.links_now(id).await);
-        if links != Some(0) {
-            // A mount is made just after a look-up of its place, so a search that is later than the last will do.
-            let binds = self.binds_at(id, place, found_at).await?;
-            // Of several names, nothing says which is the new one.
-            if !binds.is_empty() && had.max(links.unwrap_or(1)) == 1 {
-                self.note_stranded(id, place, binds.iter().any(|bind| bind.allowed == Allowed::Nothing));
-            }
+        // Nothing records which name has come from which. Only if the kernel has had them all is the next one surely new.
+        let can_follow = links <= Some(had) && self.kernel.count_names_of(id) >= had as usize;
+        if links == Some(0) || !can_follow && had > 1 {
+            return Some(());
+        }
+        // A mount is made just after a look-up of its place, so a search that is later than the last will do.
+        let binds = self.binds_at(id, place, found_at).await?;
+        if can_follow && !binds.is_empty() {
+            self.note_stranded(id, place, binds.iter().any(|bind| bind.allowed == Allowed::Nothing));
+        }
+        if had == 1 {
             self.note_lost(binds, place).await;
         }
         Some(())

@@ -2,4 +2,3 @@
 
 pub mod bound_entries;
 pub mod bound_files;
-pub mod overlay_modes;
