@@ -3,7 +3,7 @@
 //! A device may be filling one of the pages, and what it puts in a dropped one is lost. So they are dropped only if the
 //! helper cannot have them written back, or gets nowhere with that.
 
-use std::{io, pin::pin, time::Duration};
+use std::{io, ops::Range, pin::pin, time::Duration};
 
 use fuser::INodeNo;
 use tokio::time::timeout;
@@ -85,18 +85,23 @@ impl Kernel {
 pub(super) struct WriteBacks {
     begun: u64,
     /// In order.
-    open: Vec<u64>,
+    open: Vec<(u64, Range<u64>)>,
 }
 
 impl WriteBacks {
-    pub fn begin(&mut self) -> u64 {
+    pub fn begin(&mut self, pages: Range<u64>) -> u64 {
         self.begun += 1;
-        self.open.push(self.begun);
+        self.open.push((self.begun, pages));
         self.begun
     }
 
     pub fn end(&mut self, number: u64) {
-        self.open.retain(|&it| it != number);
+        self.open.retain(|it| it.0 != number);
+    }
+
+    /// The pages of those that have yet to be answered.
+    pub fn pages(&self) -> impl Iterator<Item = Range<u64>> {
+        self.open.iter().map(|it| it.1.clone())
     }
 
     pub fn are_awaited(&self) -> bool {
@@ -109,6 +114,6 @@ impl WriteBacks {
     }
 
     fn have_ended_up_to(&self, number: u64) -> bool {
-        self.open.first().is_none_or(|&oldest| oldest > number)
+        self.open.first().is_none_or(|oldest| oldest.0 > number)
     }
 }

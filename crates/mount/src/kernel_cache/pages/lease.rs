@@ -230,6 +230,10 @@ impl Pages {
             () = &mut giving_up => {}
             // An `open` or a lock still waits for the sweep, since it needs the turn.
             () = self.until_write_backs_hold_up_recall() => {
+                // During a truncation the kernel sends no write-back, so there is none to go round.
+                if self.with(|state| state.size.own_truncations == 0) {
+                    _ = tokio::time::timeout(RECALL_PATIENCE / 4, self.sweep_round_write_backs()).await;
+                }
                 self.with(|state| state.lease.is_outlived = true);
                 self.release(turn, file);
                 giving_up.await;

@@ -29,9 +29,24 @@ impl Pages {
 
     /// Afterwards the range has no usable page from before the call, and none from a fill for as long as the caller holds those back.
     pub(super) async fn sweep(&self, range: Range<u64>) {
+        self.sweep_but(range, false).await
+    }
+
+    /// Drops every page but those that are being written back, to which nothing can be stored until the answer.
+    pub(super) async fn sweep_round_write_backs(&self) {
+        loop {
+            let ended = self.ended_write_backs();
+            self.sweep_but(ALL, true).await;
+            if self.ended_write_backs() == ended {
+                return;
+            }
+        }
+    }
+
+    async fn sweep_but(&self, range: Range<u64>, skips_write_backs: bool) {
         let (_held, mut left) = (self.hold_fills(), whole_pages(range));
         while !left.is_empty() {
-            let obstacle = self.with(|state| state.first_obstacle(&left));
+            let obstacle = self.with(|state| state.first_obstacle(&left, skips_write_backs));
             if let Some(Obstacle { range, may_be_usable }) = &obstacle
                 && range.start <= left.start
             {
@@ -55,7 +70,7 @@ impl Pages {
                 if notice.is_done_soon().await {
                     left.start = gap.end;
                     break;
-                } else if self.with(|state| state.first_obstacle(&gap).is_some()) {
+                } else if self.with(|state| state.first_obstacle(&gap, skips_write_backs).is_some()) {
                     break;
                 }
             }
@@ -78,8 +93,10 @@ impl Pages {
 }
 
 impl State {
-    fn first_obstacle(&self, range: &Range<u64>) -> Option<Obstacle> {
-        let fills = self.fills.waiting().map(|range| Obstacle { range, may_be_usable: false });
+    fn first_obstacle(&self, range: &Range<u64>, skips_write_backs: bool) -> Option<Obstacle> {
+        let written_back = self.writes.write_backs.pages().filter(|_| skips_write_backs);
+        let fills =
+            self.fills.waiting().chain(written_back).map(|range| Obstacle { range, may_be_usable: false });
         // Only a fill makes a page usable that lies partly beyond the end.
         let write = self.writes.last_page.clone().map(|page| Obstacle {
             may_be_usable: page.end <= self.size.end || self.padding.is_some(),

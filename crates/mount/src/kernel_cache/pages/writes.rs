@@ -194,7 +194,8 @@ impl Pages {
     where
         F: Future<Output = Result<()>>,
     {
-        let number = self.change(|state| state.writes.write_backs.begin());
+        let range = offset..offset + pages.len() as u64;
+        let number = self.change(|state| state.writes.write_backs.begin(whole_pages(range.clone())));
         let _awaited = self.guard(move |pages| pages.change(|state| state.writes.write_backs.end(number)));
         let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
         let committed = tokio::select! {
@@ -207,7 +208,7 @@ impl Pages {
         self.note_written(offset, pages);
         self.with(|state| state.writes.ended_write_backs += 1);
         committed?;
-        self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
+        self.kernel().write_the_rest_back(self.id, range).await;
         Ok(())
     }
 
