@@ -239,6 +239,8 @@ pub enum Breach {
     ForgottenQuotas,
     /// While rank 0 is down, no rank tells the others what it uses.
     UnsharedRoom,
+    /// A new holder does not tell them what its predecessors added since rank 0 last polled.
+    ForgottenUnreportedUsage,
     /// A recount ends a tree's old id before its top has the new one.
     HastyRecount,
     /// A client says that it knows no part of a census's outline.

@@ -10,7 +10,7 @@ use crc32c::{crc32c, crc32c_append};
 use crate::failure::{Fallible, Flaw};
 
 /// It rises with each release that stores anything which the one before would not understand.
-pub const VERSION: u8 = 14;
+pub const VERSION: u8 = 15;
 /// Each of these only adds kinds of rows, variants, and fields at the end of the ledger. So one decoder reads them all, a
 /// journal or a manifest may mix them, and an upgrade converts nothing.
 pub const READABLE: RangeInclusive<u8> = 11..=VERSION;

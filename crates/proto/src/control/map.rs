@@ -10,7 +10,7 @@ use crate::{Epoch, RankId, ids::Generation};
 pub const MAP_MAGIC: &[u8; 4] = b"RKMP";
 /// It rises with the store's format too. A monitor stores a map before any server has a rank, so an older build then
 /// stops at the map, and never meets a journal that it would take for damaged.
-pub const MAP_FORMAT: u16 = 7;
+pub const MAP_FORMAT: u16 = 8;
 
 /// One run of a server process. A restarted server is a stranger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

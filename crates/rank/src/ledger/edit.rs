@@ -197,6 +197,9 @@ pub enum Edit {
     },
     Program(Ino, Option<Runners>),
     UsageAt(RankId, Account, Amount),
+    UsageAtLastPoll(Account, Amount),
+    /// Rank 0 polls for usage again.
+    Polled,
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -298,6 +301,8 @@ impl rankfs_database::Ledger for Ledger {
                 _ = self.usage_elsewhere.remove(&(rank, account))
             }
             Edit::UsageAt(rank, account, used) => _ = self.usage_elsewhere.insert((rank, account), used),
+            Edit::UsageAtLastPoll(account, used) => _ = self.usage_at_last_poll.insert(account, used),
+            Edit::Polled => self.usage_at_last_poll.clear(),
             Edit::Closing => self.has_closed = true,
             Edit::ReadsMissed { until } => self.reads_missed_until = Some(until),
             Edit::Command(session) => _ = self.commands.insert(session),

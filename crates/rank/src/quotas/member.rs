@@ -31,6 +31,7 @@ const ECHO: Duration = Duration::from_millis(600);
 /// What other ranks use is journaled anew once that has changed the room by this part of it.
 pub(super) const DRIFT_ONE_IN: u64 = 8;
 const ACCOUNTS_PER_MESSAGE: usize = 4096;
+const ACCOUNTS_PER_RECORD: usize = 256;
 /// What one user is shown must fit in an extended attribute.
 const MAX_SHOWN: usize = 64;
 
@@ -54,13 +55,19 @@ impl Member {
     pub fn new(now: Instant, epoch: Epoch, ledger: &Ledger) -> Member {
         let stored =
             if Breach::ForgottenQuotas.planted() { BTreeMap::new() } else { ledger.standings.clone() };
+        let mut unreported = Unreported::new(now, epoch);
+        if !Breach::ForgottenUnreportedUsage.planted() {
+            for (&account, &before) in &ledger.usage_at_last_poll {
+                unreported.note_own(account, before, ledger.quotas().usage.of(account));
+            }
+        }
         let (ledger, mut usage) = (ledger.quotas(), Feed::new(epoch));
         ledger.usage.accounts().for_each(|account| usage.set(account, ledger.usage.of(account)));
         let (full, untold, sent_away, period_ends) = Default::default();
         let mut member = Member {
             usage,
             standings: Mirror::starting_from(stored),
-            unreported: Unreported::new(now, epoch),
+            unreported,
             news: ledger.heard.keys().copied().collect(),
             full,
             untold,
@@ -111,8 +118,14 @@ impl Member {
         )
     }
 
-    pub fn news_for_peers(&mut self, now: Instant) -> Option<Changes> {
-        self.unreported.news(now).filter(|_| !Breach::UnsharedRoom.planted())
+    /// It must not be sent until all that is journaled is durable, since a successor's word replaces it.
+    pub fn news_for_peers(&mut self, now: Instant, db: &mut Database<Ledger>) -> Option<Changes> {
+        let changes = self.unreported.news(now).filter(|_| !Breach::UnsharedRoom.planted())?;
+        let is_new = |(account, _): &_| !db.ledger().usage_at_last_poll.contains_key(account);
+        let new = changes.at_last_poll().filter(is_new);
+        let edits: Vec<_> = new.map(|(account, used)| Edit::UsageAtLastPoll(account, used)).collect();
+        edits.chunks(ACCOUNTS_PER_RECORD).for_each(|edits| _ = db.commit([], edits.iter().cloned()));
+        Some(changes)
     }
 
     pub fn hear_peer(
@@ -158,7 +171,7 @@ impl Member {
         let is_last = poll.standings.as_ref().is_some_and(|page| page.is_last);
         let changed = poll.standings.and_then(|page| self.standings.take(page));
         let is_up_to_date = is_last && changed.is_some();
-        let mut edits = Vec::new();
+        let mut edits = Vec::from_iter((!db.ledger().usage_at_last_poll.is_empty()).then_some(Edit::Polled));
         for account in changed.into_iter().flatten() {
             edits.extend(self.edit_for(account, db.ledger()));
             self.review(account, meter, db.ledger().quotas());

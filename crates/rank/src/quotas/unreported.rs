@@ -1,6 +1,7 @@
 //! What the ranks tell each other while rank 0 does not add their usage up. Otherwise each could use all the room that was left.
 //!
-//! A rank that has not been polled for a while tells the others how its usage has changed since it last was.
+//! A rank that has not been polled for a while tells the others how its usage has changed since it last was. It first journals
+//! the usage of that time, so that its successors can go on telling the whole difference.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -23,12 +24,17 @@ pub struct Changes {
     accounts: BTreeMap<Account, (Amount, Amount)>,
 }
 
+impl Changes {
+    pub(super) fn at_last_poll(&self) -> impl Iterator<Item = (Account, Amount)> {
+        self.accounts.iter().map(|(&account, &(before, _))| (account, before))
+    }
+}
+
 pub(super) struct Unreported {
     own: Changes,
     tell_at: Instant,
     has_told: bool,
-    /// A successor knows nothing of its predecessor's, so both count.
-    others: BTreeMap<(RankId, Epoch), (Instant, Changes)>,
+    others: BTreeMap<RankId, (Instant, Changes)>,
 }
 
 impl Unreported {
@@ -60,11 +66,13 @@ impl Unreported {
     }
 
     pub fn hear(&mut self, now: Instant, from: RankId, changes: Changes) -> Vec<Account> {
-        if changes.accounts.is_empty() {
+        if self.others.get(&from).is_some_and(|(_, known)| known.epoch > changes.epoch) {
+            return Vec::new();
+        } else if changes.accounts.is_empty() {
             return self.forget(|rank, _| rank == from);
         }
         let accounts = changes.accounts.keys().copied().collect();
-        self.others.insert((from, changes.epoch), (now, changes));
+        self.others.insert(from, (now, changes));
         accounts
     }
 
@@ -72,7 +80,7 @@ impl Unreported {
         let reported: BTreeMap<_, _>;
         (reported, self.others) = mem::take(&mut self.others)
             .into_iter()
-            .partition(|((rank, _), (heard_at, _))| is_reported(*rank, *heard_at));
+            .partition(|(rank, (heard_at, _))| is_reported(*rank, *heard_at));
         reported.into_values().flat_map(|(_, changes)| changes.accounts.into_keys()).collect()
     }
 

@@ -24,10 +24,10 @@ impl Rank {
     }
 
     fn tell_peers_of_usage(&mut self) {
-        let Some(changes) = self.quotas.news_for_peers(self.cx.now.instant) else { return };
+        let Some(changes) = self.quotas.news_for_peers(self.cx.now.instant, &mut self.cx.db) else { return };
         let peers = self.cx.map.living().filter(|&rank| rank != self.cx.id);
         for rank in peers.collect::<Vec<_>>() {
-            self.txns.send_to_peer(&mut self.cx, rank, PeerMessage::QuotaChanges(changes.clone()));
+            self.txns.send_when_durable(&mut self.cx, rank, PeerMessage::QuotaChanges(changes.clone()));
         }
     }
 

@@ -52,6 +52,14 @@ fn only_the_first_relayed_part() {
 }
 
 #[test]
+fn forgotten_unreported_usage() {
+    is_noticed_by_script(
+        Breach::ForgottenUnreportedUsage,
+        crate::quotas::successors_know_what_dead_holders_added_while_rank_0_was_down,
+    );
+}
+
+#[test]
 fn unshared_room() {
     is_noticed_by_script(
         Breach::UnsharedRoom,

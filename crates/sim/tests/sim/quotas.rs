@@ -97,8 +97,7 @@ pub fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "E1334 is open")]
-fn successors_know_what_dead_holders_added_while_rank_0_was_down() {
+pub fn successors_know_what_dead_holders_added_while_rank_0_was_down() {
     let mut scene = Scene::new(3, 2);
     let top = scene.dirs[1];
     let far = scene.by(A).mkdir_on(top, "far", 2);
@@ -113,7 +112,28 @@ fn successors_know_what_dead_holders_added_while_rank_0_was_down() {
     scene.fail_over(2);
     scene.run_for(seconds(2));
     let made = fill(&mut scene, far, "f");
-    assert!(made == 0, "E1334 is open: {made} more files went into a full tree");
+    promise!(made == 0, "{made} more files went into a full tree");
+}
+
+#[test]
+fn what_a_holder_and_its_successor_both_tell_counts_once() {
+    let mut scene = Scene::new(3, 2);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    scene.run_for(seconds(2));
+    let (leader, servers) = (scene.server(0), scene.servers.clone());
+    let others: Vec<_> = servers.into_iter().filter(|&server| server != leader).collect();
+    let cut = scene.block(leader, &others);
+    for name in ["first", "second"] {
+        scene.by(A).make(top, name, Kind::File);
+        scene.run_for(seconds(2));
+        scene.fail_over(1);
+    }
+    scene.run_for(seconds(2));
+    assert_eq!(fill(&mut scene, far, "f"), 6);
+    scene.lift(cut);
+    audit::conclude(&mut scene, true);
 }
 
 #[test]
