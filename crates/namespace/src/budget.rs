@@ -80,7 +80,9 @@ pub fn cost_of_row(bytes: usize) -> usize {
 /// The worst that a holder has seen, for the simulator to hold against the [`WorkLimits`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Peaks {
+    /// Without what its last task did [beside its budget](Budget::count_for_turn).
     pub turn: usize,
+    pub beside_a_task: usize,
     pub record_bytes: usize,
     /// Tasks that had to be stopped. Correct code heeds [`Budget::has_room`] well before that.
     pub overruns: u64,
@@ -91,6 +93,7 @@ pub struct Budget {
     /// What this turn has done, and how much of that came before the running task.
     spent: usize,
     spent_before_task: usize,
+    spent_beside_task: usize,
     /// The limits of the running task.
     step: usize,
     task: usize,
@@ -101,7 +104,16 @@ pub struct Budget {
 impl Budget {
     pub fn new(limits: WorkLimits) -> Budget {
         let WorkLimits { step, task, .. } = limits;
-        Budget { limits, spent: 0, spent_before_task: 0, step, task, repeats: false, peaks: Peaks::default() }
+        Budget {
+            limits,
+            spent: 0,
+            spent_before_task: 0,
+            spent_beside_task: 0,
+            step,
+            task,
+            repeats: false,
+            peaks: Peaks::default(),
+        }
     }
 
     pub fn limits(&self) -> &WorkLimits {
@@ -109,12 +121,12 @@ impl Budget {
     }
 
     pub fn peaks(&self) -> Peaks {
-        Peaks { turn: self.peaks.turn.max(self.spent), ..self.peaks }
+        Peaks { turn: self.peaks.turn.max(self.spent - self.spent_beside_task), ..self.peaks }
     }
 
     pub fn begin_turn(&mut self) {
         self.peaks = self.peaks();
-        (self.spent, self.spent_before_task) = (0, 0);
+        (self.spent, self.spent_before_task, self.spent_beside_task) = (0, 0, 0);
     }
 
     pub fn spent_in_turn(&self) -> usize {
@@ -127,7 +139,7 @@ impl Budget {
 
     pub fn begin_task(&mut self) {
         (self.spent_before_task, self.step, self.task) = (self.spent, self.limits.step, self.limits.task);
-        self.repeats = false;
+        (self.repeats, self.spent_beside_task) = (false, 0);
         self.spent += 1;
     }
 
@@ -169,6 +181,8 @@ impl Budget {
     pub fn count_for_turn(&mut self, work: usize) {
         self.count(work);
         self.spent_before_task += work;
+        self.spent_beside_task += work;
+        self.peaks.beside_a_task = self.peaks.beside_a_task.max(self.spent_beside_task);
     }
 
     /// Counts a pass over a table in memory.
@@ -189,6 +203,16 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn work_beside_a_budget_has_its_own_peak_and_counts_in_the_turns_once_another_task_begins() {
+        let mut budget = Budget::new(WorkLimits::tiny());
+        budget.begin_task();
+        budget.count_for_turn(100);
+        assert_eq!((budget.peaks().turn, budget.peaks().beside_a_task), (1, 100));
+        budget.begin_task();
+        assert_eq!((budget.peaks().turn, budget.peaks().beside_a_task), (102, 100));
+    }
 
     #[test]
     fn each_task_has_a_budget_of_its_own_and_the_turn_counts_them_all() {

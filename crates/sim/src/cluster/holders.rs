@@ -118,6 +118,8 @@ impl Cluster {
             "rank {rank} did {} work in one turn",
             peaks.turn
         );
+        let beside = peaks.beside_a_task;
+        promise!(beside <= limits.work.task, "a task of rank {rank} did {beside} work beside its budget");
     }
 
     fn notice_evictions(&mut self, node: NodeId) {

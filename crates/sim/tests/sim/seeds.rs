@@ -67,9 +67,8 @@ fn the_seed_with_a_pile_of_deposits_passes() {
     run_one(1275, Jobs::Order, Trace::OFF).map(drop).unwrap();
 }
 
-/// H2205 is open. A change to the protocol can deal this seed anew, and so hide it.
+/// H2205. A change to the protocol can deal this seed anew, so the budget has a test of its own too.
 #[test]
-#[should_panic(expected = "work in one turn")]
 fn a_hostile_replay_keeps_to_the_bound_on_a_turn() {
     run_one(60_002_837, Jobs::Hostile, Trace::OFF).map(drop).unwrap();
 }
