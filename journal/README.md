@@ -180,6 +180,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 411 [Renames that wait](411-renames-that-wait.md)
 - 412 [Moving a bound entry](412-moving-a-bound-entry.md)
 - 401 [The race tester with no excuse for a plain `read`](401-the-race-tester-with-no-excuse.md)
+- 449 [The mount's folders](449-the-mounts-folders.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -880,7 +881,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1326 | [A purge ignores a rate under 5](bug-E1326-a-purge-ignores-a-low-rate.md) | mended |
 | E1329 | [A purge that runs out of room removes files unlisted](bug-E1329-a-purge-out-of-room-removes-unlisted.md) | mended |
 | E1333 | [A recount that is cut short lifts the quota](bug-E1333-a-refused-recount-lifts-the-quota.md) | mended |
-| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | **partly mended** |
+| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | mended |
 | E1337 | [One `timeout` or hang-up makes a purge leave a batch unlisted](bug-E1337-one-timeout-is-two-signals.md) | mended |
 | E1338 | [`status` says healthy while a limit holds calls for over 10 s](bug-E1338-healthy-while-a-limit-holds-calls.md) | mended |
 | E1343 | [The health check ends jobs for a mount that it only takes for missing](bug-E1343-the-health-check-ends-jobs-for-no-fault.md) | mended |
@@ -1126,13 +1127,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
-| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open for a client that has just started, with a proof** |
+| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | open for a client that has just started |
 | H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
 | H1702 | [A bound file with other links becomes writable after a rename](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md) | mended |
 | H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
 | H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **partly mended** |
 | H2052 | [Another node's rename strips a chrooted job's binds](bug-H2052-a-rename-strips-a-chrooted-jobs-binds.md) | mended |
-| H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | **open, with no attempt** |
+| H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | mended in the simulator's check |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
