@@ -31,11 +31,6 @@ def result_of(uid, work, *arguments, patience=60):
     return result
 
 
-def environment_for(options):
-    """A mount with `nodefault_permissions` stands for each user's own. Only a planted breach lets them share one."""
-    return {**os.environ, "RANKFS_BREACH": "NoKernelChecks"} if "nodefault_permissions" in ",".join(options) else None
-
-
 def mount_with(cluster, name, *options, folder=None):
     path = cluster.folder / name
     path.mkdir()
@@ -50,7 +45,7 @@ def mount_with(cluster, name, *options, folder=None):
         ",".join(options),
     ]
     cluster.mounts[path] = subprocess.Popen(
-        command, env=environment_for(options), stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL
+        command, stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL
     )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"

@@ -93,7 +93,7 @@ def copied_list_opens_a_file_to_its_group(cluster, a, b):
 def changed_list_counts_late(cluster, a, b):
     """One node lets a friend in and shuts it out by turns. No mode changes, since the masks stay. The others must go by
     each list at once: by path, and from a working directory that was entered before."""
-    tops = [a, b, mount_with(cluster, "c", "nodefault_permissions")]
+    tops = [a, b, cluster.mount("c")]
     (a / "dir").mkdir(0o750)
     (a / "dir/inside").touch()
     shared_with_a_friend(a / "file")
@@ -177,7 +177,7 @@ def shadows_lack_the_list(cluster, a, b):
     cluster.run("pin", "/lab/job", 1).check_returncode()
     setfacl("-m", f"u:{FRIEND}:rx", b / "lab")
     sync(b / "lab")
-    files = [top / "lab/job/file" for top in (a, mount_with(cluster, "c", "nodefault_permissions"))]
+    files = [top / "lab/job/file" for top in (a, cluster.mount("c"))]
     before = [readers_of(file) for file in files]
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
@@ -201,10 +201,8 @@ def sealed_trees_and_snapshots_ignore_lists(cluster, a, b):
     cluster.run("seal", "/tree").check_returncode()
     trees = [
         b / "tree",
-        mount_with(cluster, "unchecked", "nodefault_permissions") / "tree",
         mount_with(cluster, "own", "sealed,root=/tree,noacl"),
         mount_with(cluster, "snapshot", "snapshot=before") / "tree",
-        mount_with(cluster, "unchecked-snapshot", "snapshot=before,nodefault_permissions") / "tree",
     ]
     seen = [
         [
@@ -319,10 +317,10 @@ def lists_cost_more_than_a_trip_for_each_step(cluster, a, b):
         after = counters(top)
         return [round((after[name] - before[name]) / rounds) for name in ("trips", "requests", "group_reads")]
 
-    options = ("nolend", "nolend,noacl", "nodefault_permissions")
-    plain, without_lists, unchecked = (mount_with(cluster, option, option) for option in options)
-    seen = [cost(plain, OWNER), *(cost(top, STRANGER) for top in (plain, without_lists, unchecked))]
-    return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2, 1)])
+    options = ("nolend", "nolend,noacl")
+    plain, without_lists = (mount_with(cluster, option, option) for option in options)
+    seen = [cost(plain, OWNER), *(cost(top, STRANGER) for top in (plain, without_lists))]
+    return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2)])
 
 
 @case("H330")

@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 from access import mount_with, result_of
-from conditions import forbid_tracing
 from containers import LIBC, apart, checked, outcome
 from locks import start
 from rig import case, expected_to_fail, on
@@ -301,31 +300,6 @@ def binds_survive_an_exchange_of_their_directories(_cluster, a, b):
 
     seen = apart(work)
     return seen == [["2"], ["1"]], seen
-
-
-def write_after_a_directorys_rename(node, b):
-    def work():
-        bind(node / "job/ref", node / "job/ref", "-o", "ro")
-        os.rename(b / "job", b / "moved"), repeated(os.stat, node / "job")
-        return outcome((node / "moved/ref/new").touch)
-
-    shell(b, "mkdir -p job/ref")
-    return (seen := apart(work)) == "EROFS", seen
-
-
-@case("H13")
-def a_bind_survives_a_rename_on_a_mount_that_may_not_trace(cluster, _, b):
-    forbid_tracing(cluster)
-    return write_after_a_directorys_rename(cluster.mount("untraced"), b)
-
-
-@case("H13")
-@expected_to_fail
-def a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container(cluster, _, b):
-    subprocess.run(["mount", "--make-rshared", "/"], check=True)
-    blinded = ["unshare", "-p", "--kill-child", "--mount-proc", "--propagation=unchanged"]
-    cluster.adapt_mount = lambda words: [*blinded, *words]
-    return write_after_a_directorys_rename(cluster.mount("blind"), b)
 
 
 @case("A1708")

@@ -5,7 +5,6 @@ import ctypes, errno, fcntl, signal
 from access import Raw, issue
 from rig import *
 from access import Raw, issue, listed, varint
-from names import mount_apart
 from outages import DATA, METADATA, ask, cut, own_ceph, servers_by_group, tool
 
 
@@ -389,13 +388,6 @@ def removed_tree_stays_for_a_file_renamed_into_it(cluster, a, b):
     time.sleep(15), os.close(tool)
     took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 60)
     return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 60 s"
-
-
-@case("D21")
-@by_hand
-def removed_tree_stays_for_a_file_renamed_by_an_unseen_caller(cluster, a, b):
-    """The same, on a mount that cannot see its callers."""
-    return removed_tree_stays_for_a_file_renamed_into_it(cluster, mount_apart(cluster, "apart"), b)
 
 
 OLDER_KERNEL = r"""

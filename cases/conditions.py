@@ -7,6 +7,7 @@ import os
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from odd_callers import UNKNOWING
 from outages import own_ceph
 from upgrades import FIXTURES, SHAPE, evict_the_absent, must, unpack
 
@@ -45,8 +46,8 @@ def mount_only_top(cluster):
     cluster.adapt_mount = lambda words: [*words, "-o", f"root={TOP}"]
 
 
-def forbid_tracing(cluster):
-    cluster.adapt_mount = lambda words: ["setpriv", "--bounding-set", "-sys_ptrace", *words]
+def hide_calls(cluster):
+    cluster.adapt_mount = lambda words: [*UNKNOWING, *words]
 
 
 def pin_to_a_third_rank(cluster):
@@ -62,7 +63,7 @@ def unpack_the_first_release(cluster):
 CONDITIONS = {
     "confined": Condition(before_mounting=confine),
     "squashed": Condition(before_mounting=lambda cluster: confine(cluster, "--root-squash")),
-    "untraced": Condition(before_mounting=forbid_tracing),
+    "unknown-calls": Condition(before_mounting=hide_calls),
     "drained": Condition(
         prepare=lambda cluster: ["--ranks", 3, "--standbys", 1],
         before_mounting=pin_to_a_third_rank,

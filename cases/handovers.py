@@ -17,7 +17,7 @@ from pathlib import Path
 
 from full import OUTPUT, leave_room, make_room, small_pool, soon, waits_for_room
 from locks import end, is_free, outcome, start, within
-from odd_callers import LIBC, UNSEEING, mount_by
+from odd_callers import LIBC
 from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, sync
 
 
@@ -141,18 +141,6 @@ def an_unlock_passes_on_stores_without_the_first_thread(cluster, a, b):
         threading.Thread(target=in_the_last_thread, args=[work]).start(), LIBC.pthread_exit(None)
 
     return hand_over_stores(a, b, run, unmaps=False)
-
-
-@case("B1013")
-def an_unseen_unlock_passes_on_another_users_writes(cluster, a, b):
-    unseeing = mount_by(cluster, "c", UNSEEING)
-    unseeing.chmod(0o777), fcntl.flock(lock := create(unseeing / "lock"), fcntl.LOCK_EX)
-    # A write of an unseen caller is committed at once, so the child stores.
-    (a / "data").write_bytes(b"old"), (a / "data").chmod(0o666)
-    holding(lambda: (become(1234), mapping := mmap.mmap(create(unseeing / "data"), 0), mapping.write(b"new")))
-    fcntl.flock(lock, fcntl.LOCK_UN)
-    seen = read_under_the_lock(b, "data")
-    return seen == b"new", f"the next holder read {seen}"
 
 
 def lock_and_read(path):

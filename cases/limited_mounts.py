@@ -98,18 +98,6 @@ def a_squashed_mount_follows_a_move_below_a_directory_that_only_root_may_list(cl
     return seen == ("new", "new/job"), seen
 
 
-@case("C15")
-def a_mount_that_cannot_read_stacks_follows_a_move(cluster, a, _):
-    (own := cluster.folder / "untraced").mkdir()
-    subprocess.run(
-        ["setpriv", "--bounding-set", "-sys_ptrace", *cluster.command, "mount", own], check=True, capture_output=True
-    )
-    cluster.undo.append(["umount", "-lq", own])
-    shell(a, "mkdir -p old/job new; echo old > old/result; echo new > new/result", ALICE)
-    seen = after_a_move(own, a, "old/job", "new/job")
-    return seen == ("new", "new/job"), seen
-
-
 @case("H1403")
 def the_path_of_a_full_quota_reaches_no_stranger(cluster, a, _):
     secret = "patient-4711"

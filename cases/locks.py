@@ -4,7 +4,6 @@ import ctypes, errno, fcntl, mmap, signal, sqlite3, struct, sys, threading
 from multiprocessing.pool import ThreadPool
 
 from durable import jam
-from names import mount_apart
 from rig import *
 
 
@@ -851,14 +850,6 @@ def unlock_writes_back_a_strangers_stores(cluster, a, b):
 def unlock_by_a_vast_job_writes_back_a_strangers_stores(cluster, a, b):
     """The same, but its mappings take over 2 s to read."""
     return unlock_beside_a_stranger(cluster, a, 200)
-
-
-@case("C84")
-@expected_to_fail
-@on(lambda _: ["--standbys", 0])
-def unlock_by_an_unseen_job_writes_back_a_strangers_stores(cluster, a, b):
-    """The same for a small job, on a mount that cannot see its callers."""
-    return unlock_beside_a_stranger(cluster, mount_apart(cluster, "c"), 0, patience=5)
 
 
 @case("C56")

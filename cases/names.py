@@ -2,7 +2,7 @@
 
 import collections, contextlib, ctypes, errno, fcntl, itertools, random, signal
 
-from access import environment_for, issue, mount_with
+from access import issue, mount_with
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -321,89 +321,6 @@ def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
     return seen == {"won": len(jobs), "ENOENT": len(jobs)}, f"{dict(seen)}"
 
 
-@case("C152")
-@by_hand
-def loser_of_a_rename_gets_eexist_where_the_kernel_checks_nothing(cluster, a, b):
-    """The same on mounts without `default_permissions`, where the loser now walks twice."""
-    return loser_of_a_rename_without_replacing_gets_eexist(
-        cluster, *(mount_with(cluster, name, "nodefault_permissions") for name in ("c", "d"))
-    )
-
-
-def mount_apart(cluster, name, *options):
-    """A mount in a PID namespace of its own."""
-    (path := cluster.folder / name).mkdir()
-    cluster.mounts[path] = subprocess.Popen(
-        ["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path],
-        env=environment_for(options),
-        stderr=subprocess.DEVNULL,
-    )
-    while not path.is_mount():
-        assert cluster.mounts[path].poll() is None, "the mount did not start"
-        time.sleep(0.05)
-    return path
-
-
-@case("C35")
-@by_hand
-def unseen_callers_exchange_does_nothing(cluster, a, b):
-    """Two such mounts each exchange the same two names, while others look at both. An even number of exchanges must leave the files where they were."""
-    (a / "x").write_text("x"), (a / "y").write_text("y")
-    mounts, odd, errors = [mount_apart(cluster, name) for name in "cd"], 0, multiprocessing.Value("i", 0)
-
-    def look(top):
-        for name in itertools.cycle("xy"):
-            errors.value += fails(os.stat, top / name)
-
-    lookers, until, rounds = [start(look, top) for top in mounts], time.monotonic() + 15, 0
-    while time.monotonic() < until:
-        before = (a / "x").read_text()
-        workers = [start(lambda top: [exchange(top / "x", top / "y") for _ in range(5)], top) for top in mounts]
-        [worker.join(120) for worker in workers]
-        assert [worker.exitcode for worker in workers] == [0, 0]
-        odd, rounds = odd + ((a / "x").read_text() != before), rounds + 1
-    failed = errors.value
-    end(*lookers)
-    return (
-        not odd and not failed,
-        f"in {odd} of {rounds} rounds, 10 exchanges that all succeeded left the files swapped; {failed} looks failed",
-    )
-
-
-@case("C35")
-def unseen_callers_can_use_what_another_node_has_renamed(cluster, a, b):
-    """The mount cannot tell such a call's look-up from a rename's at first. Each must work all the same."""
-    uses = {
-        "read": Path.read_text,
-        "append": lambda path: open(path, "a").close(),
-        "chmod": lambda path: path.chmod(0o600),
-        "unlink": os.unlink,
-        "link": lambda path: os.link(path, f"{path}.link"),
-        "rename": lambda path: os.rename(path, f"{path}.again"),
-        "O_PATH": lambda path: os.fstat(os.open(path, os.O_PATH)),
-    }
-    failed = {}
-    for option in ("default_permissions", "nodefault_permissions"):
-        here = mount_apart(cluster, option, "-o", option)
-        (b / option / "other").mkdir(parents=True)
-        for (name, use), to in itertools.product(uses.items(), (".", "other")):
-            (here / option / "old").write_text("x"), os.rename(b / option / "old", b / option / to / name)
-            failed[option, to, name] = error_of(use, here / option / to / name)
-    failed = {call: error for call, error in failed.items() if error}
-    return not failed, f"these calls failed: {failed}"
-
-
-@case("C35")
-def callers_that_the_mount_cannot_see_both_win_a_rename(cluster, a, b):
-    """As C1, through mounts that each run in a PID namespace of their own, while another process looks at a file there."""
-    (a / "other").touch()
-    mounts = [mount_apart(cluster, name) for name in "cd"]
-    lookers = [start(lambda top: [os.stat(top / "other") and None for _ in iter(int, 1)], top) for top in mounts]
-    twice, _ = claim_all(*mounts, Path.touch, 300)
-    end(*lookers)
-    return not twice, f"of 300 tasks, both workers' renames succeeded for {twice}"
-
-
 @case("C15")
 def kernels_tree_follows_another_nodes_move(cluster, a, b):
     """Another node moves a directory above a job. The job's next `..` leads to the new parent and `getcwd` gives the new path, whichever name was looked up meanwhile."""
@@ -689,7 +606,7 @@ def set_gid_bits(cluster, b, *ways):
     should keep its bit in the first only."""
     (b / "dir").mkdir(), os.chown(b / "dir", 0, 2000), (b / "dir").chmod(0o2777)
     wrong = []
-    for option in ("default_permissions", "nodefault_permissions"):
+    for option in ("lend", "nolend"):
         job = os.open(mount_with(cluster, option, option) / "dir", os.O_RDONLY)
         for (number, make), group in itertools.product(enumerate(ways), (1234, 3000)):
             name = f"{option}.{number}.{group}"
@@ -853,18 +770,6 @@ def a_name_like_an_alias_moves_a_strangers_directory(cluster, a, b):
     return user.exitcode == 0 and seen == a / "closed/job", f"the stranger's working directory is {seen.relative_to(a)}"
 
 
-@case("C41")
-def unseen_callers_both_win_where_the_helper_cannot_go(cluster, a, b):
-    """As C35, but root is squashed and the queue is closed to it."""
-    issue(cluster, "squashed", "--root-squash"), (a / "home").mkdir(0o700), os.chown(a / "home", 1234, 1234)
-    mounts = [mount_apart(cluster, name, "-o", "credential=squashed") / "home" for name in "cd"]
-    twice, never = claim_all(*mounts, Path.touch, 100, uid=1234)
-    return (
-        not twice and not never,
-        f"of 100 tasks, both workers' renames succeeded for {twice}, and neither's for {never}",
-    )
-
-
 def enter_by_alias(a, b, name):
     """Returns what `getcwd` then gives. The directory is `end/job` below the name."""
     [(a / name / below).mkdir(parents=True) for below in ("from/job", "to", "end")], os.chdir(a / name / "from/job")
@@ -897,10 +802,9 @@ def changes_of_an_alias_miss_its_directory(cluster, a, b):
 @case("C150")
 def rename_of_a_pipe_to_its_own_name_gives_ebusy(cluster, a, b):
     """It should do nothing, also for a user who may not open the pipe."""
-    unchecked = mount_with(cluster, "unchecked", "nodefault_permissions")
     b.chmod(0o777), os.mkfifo(b / "pipe", 0o600)
-    (user := as_user(os.rename, unchecked / "pipe", unchecked / "pipe")).join()
-    links = (unchecked / "pipe").stat().st_nlink
+    (user := as_user(os.rename, a / "pipe", a / "pipe")).join()
+    links = (a / "pipe").stat().st_nlink
     return (user.exitcode, links) == (
         0,
         1,
@@ -943,7 +847,7 @@ def rename_between_links_is_refused_to_a_member(cluster, a, b):
 def rename_of_what_has_just_moved_gives_enoent(cluster, a, b):
     """A job's last call ended with the look-up of a name, and another node then renamed that. The job should be able to rename it on, or what is in it."""
     seen = {}
-    for option in ("default_permissions", "nodefault_permissions"):
+    for option in ("lend", "nolend"):
         here, there = mount_with(cluster, option, option) / option, b / option
         there.mkdir()
         for kind, make, source in (
@@ -1002,9 +906,9 @@ def set_gid_bit_is_judged_before_the_umask(cluster, a, b):
         os.umask(0o077), os.open(name, os.O_CREAT, 0o2755, dir_fd=job)
 
     well, seen = set_gid_bits(cluster, b, make)
-    dir = cluster.folder / "nodefault_permissions/dir"
+    dir = cluster.folder / "nolend/dir"
     modes = [
-        oct(path.stat().st_mode & 0o7777) for path in (dir, os.utime(dir) or dir, dir / "nodefault_permissions.0.3000")
+        oct(path.stat().st_mode & 0o7777) for path in (dir, os.utime(dir) or dir, dir / "nolend.0.3000")
     ]
     return well and modes == ["0o2777", "0o2777", "0o700"], f"{seen}, and the modes were {modes}"
 
@@ -1034,37 +938,6 @@ def a_dead_alias_changes_what_has_its_old_name(cluster, a, b):
     (a / "new").write_text("ours"), os.rename(a / "new", alias), os.chdir("/")
     seen = os.listdir(b / "removed/end"), (b / "moved/end/job").read_text()
     return seen == (["job"], "theirs"), f"the other node then saw {seen}"
-
-
-def refused_links(cluster, b):
-    """A file that is being written gains a name on another node, and loses its first here. It must be possible to link to it."""
-    here = mount_apart(cluster, "c")
-    (here / "dir").mkdir()
-    ours, theirs = create(here / "dir/ours"), os.open(b / "dir/ours", os.O_RDONLY)
-    link = lambda file, path: os.link(str(file), path, src_dir_fd=descriptors)
-    descriptors, refused = os.open("/proc/self/fd", os.O_RDONLY), 0
-    writer = start(lambda: [os.pwrite(ours, b"x", 0) for _ in iter(int, 1)])
-    for _ in range(100):
-        assert os.fstat(ours).st_nlink == 1
-        link(theirs, b / "dir/theirs"), os.unlink(here / "dir/ours")
-        if fails(link, ours, here / "dir/ours"):
-            refused += 1
-            link(theirs, b / "dir/ours")
-        os.unlink(b / "dir/theirs")
-    end(writer)
-    return refused
-
-
-@case("C92")
-def an_unseen_callers_link_is_seldom_refused(cluster, a, b):
-    """Before the mend, 16 were."""
-    return (refused := refused_links(cluster, b)) < 6, f"{refused} of 100 links were refused"
-
-
-@case("C92")
-@by_hand
-def an_unseen_callers_link_is_refused(cluster, a, b):
-    return not (refused := refused_links(cluster, b)), f"{refused} of 100 links were refused"
 
 
 @case("C95")
@@ -1186,24 +1059,6 @@ def getcwd_fails_for_good_after_a_name_has_come_back(cluster, a, b):
     error = error_of(os.getcwd)
     os.chdir("/")
     return not error, f"after a relative path, getcwd gave {error or 'the path'}"
-
-
-@case("C97")
-@by_hand
-def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):
-    """A job renames a file into a directory that it has open. Another node has renamed that, and has linked the file there.
-    Or it has given the directory its name back, after the job's kernel had dropped it."""
-    here, seconds = mount_apart(cluster, "c"), []
-    for name in ("away", "back"):
-        (here / name).mkdir(), (here / f"{name}.file").touch()
-        dir = os.open(here / name, os.O_RDONLY)
-        os.rename(b / name, b / f"{name}.new"), os.link(b / f"{name}.file", b / f"{name}.new/file")
-        if name == "back":
-            (here / name).exists(), os.rename(b / f"{name}.new", b / name)
-        began = time.monotonic()
-        os.rename(here / f"{name}.file", "file", dst_dir_fd=dir)
-        seconds.append(round(time.monotonic() - began, 1))
-    return max(seconds) < 4, f"the renames took {seconds} s"
 
 
 def use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda dir: (dir.mkdir(), (dir / "keep").touch())):

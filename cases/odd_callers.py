@@ -1,4 +1,4 @@
-"""Callers of which `/proc` shows little, or the wrong thing: rings, programs of 32 bits, and mounts that may not look."""
+"""Callers of which `/proc` shows little, or the wrong thing: rings, and programs of 32 bits."""
 
 import ctypes
 import mmap
@@ -6,12 +6,11 @@ import os
 import struct
 import subprocess
 
-from access import environment_for
 from full import soon
 
 LIBC = ctypes.CDLL(None, use_errno=True)
-UNSEEING = ["unshare", "--pid", "--fork", "--kill-child"]
-UNTRACING = ["setpriv", "--bounding-set=-sys_ptrace"]
+# Before a mount's command, in a debug build: every caller's system call is then as unknown as that of a program of 32 bits.
+UNKNOWING = ["env", "RANKFS_BREACH=CallsAreUnknown"]
 CALL_OF_32_BITS = r"""
 enum { EXIT = 1, FORK = 2, WRITE = 4, OPEN = 5, WAITPID = 7, FTRUNCATE = 93, NANOSLEEP = 162, FCNTL64 = 221 };
 enum { FGETXATTR = 231, IO_SETUP = 245, IO_SUBMIT = 248, PWRITEV2 = 379 };
@@ -36,7 +35,6 @@ def mount_by(cluster, name, wrapper, *options):
     (path := cluster.folder / name).mkdir()
     cluster.mounts[path] = subprocess.Popen(
         [*wrapper, *cluster.command, "mount", "--foreground", path, *options],
-        env=environment_for(options),
         stderr=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
     )

@@ -4,7 +4,6 @@ import fcntl
 import mmap
 import multiprocessing
 import os
-import signal
 import subprocess
 import threading
 import time
@@ -12,7 +11,7 @@ import time
 from cached_reads import is_misread, kernels_size
 from full import soon
 from locks import end, start
-from pages import OWN_PROCESSES, helper_holder, mount_under
+from pages import helper_holder
 from rig import MIB, by_hand, case, create, expected_to_fail, sync
 from unusual import copy_key, secret_memory, writes_back_in_bulk
 
@@ -145,20 +144,6 @@ def renaming_a_leased_mapping_takes_few_commits(cluster, a, b):
         os.rename(a / "draft", a / "final")
 
     return writes_back_in_bulk(a, b, lease_and_rename)
-
-
-@case("B63")
-@expected_to_fail
-def a_hidden_lease_on_a_file_that_nobody_maps_is_kept(cluster, a, b):
-    """The mount is in a container, and so sees neither the job's lease nor its mappings."""
-    signal.signal(signal.SIGIO, signal.SIG_IGN)
-    subprocess.run(["mount", "--rbind", "--make-shared", cluster.folder, cluster.folder], check=True)
-    node = mount_under(cluster, *OWN_PROCESSES, "--mount-proc", "--propagation", "unchanged")
-    (b / "f").write_bytes(b"x")
-    os.pread(file := create(node / "f"), 1, 0)
-    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    is_broken = soon(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, 10)
-    return not is_broken, f"the lease was {'broken' if is_broken else 'kept'}"
 
 
 @case("B88")

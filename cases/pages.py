@@ -7,6 +7,7 @@ from known import own_mounts, small_data_pool
 from mount import READ, WRITE, libc, start, submit
 from names import end
 from outside import appender, shrinker, side_by_side
+from odd_callers import UNKNOWING
 from rig import *
 
 
@@ -155,7 +156,7 @@ def mount_under(cluster, *wrapper):
         cluster.command = command
 
 
-OWN_PROCESSES = ["unshare", "--pid", "--fork", "--kill-child"]
+
 
 
 def ring():
@@ -210,15 +211,8 @@ def read_into_output(other, output, open_input, read):
 
 @case("B21")
 def an_unseen_read_into_a_mapping_is_lost(cluster, a, b):
-    """The same on a mount in a container, which cannot see its callers."""
-    c = mount_under(cluster, *OWN_PROCESSES)
-    return read_into_output(b, c / "output", lambda: os.open(c / "input", os.O_RDONLY), read_plainly)
-
-
-@case("B21")
-def an_untraceable_read_into_a_mapping_is_lost(cluster, a, b):
-    """The same on a mount that may not trace its callers."""
-    c = mount_under(cluster, "setpriv", "--bounding-set", "-sys_ptrace")
+    """The same on a mount that cannot read its callers' calls."""
+    c = mount_under(cluster, *UNKNOWING)
     return read_into_output(b, c / "output", lambda: os.open(c / "input", os.O_RDONLY), read_plainly)
 
 
@@ -471,8 +465,8 @@ def asynchronous_followers_of_an_empty_log_get_nothing(cluster, a, b):
 
 @case("B23")
 def unseen_truncations_are_refused(cluster, a, b):
-    """On a mount in a container, one process truncates a file, twice to each size, while another sets its mode. No truncation may fail."""
-    file = create(mount_under(cluster, *OWN_PROCESSES) / "f")
+    """On a mount that cannot read its callers' calls, one process truncates a file, twice to each size, while another sets its mode. No truncation may fail."""
+    file = create(mount_under(cluster, *UNKNOWING) / "f")
 
     def set_modes():
         while True:
@@ -486,8 +480,8 @@ def unseen_truncations_are_refused(cluster, a, b):
 
 @case("B33")
 def an_unseen_look_lets_a_failed_write_truncate(cluster, a, b):
-    """On a mount in a container, a program asks for the length of a file's capabilities. Later another's write fails. Another node's bytes must stay."""
-    c = mount_under(cluster, *OWN_PROCESSES)
+    """On a mount that cannot read its callers' calls, a program asks for the length of a file's capabilities. Later another's write fails. Another node's bytes must stay."""
+    c = mount_under(cluster, *UNKNOWING)
     ours, theirs = os.open(c / "f", os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o644), create(b / "f")
     start(libc.fgetxattr, ours, b"security.capability", None, ctypes.c_size_t(0)).join()
     os.write(theirs, b"b" * 100), os.fsync(theirs)
@@ -500,7 +494,7 @@ def an_unseen_look_lets_a_failed_write_truncate(cluster, a, b):
 @case("B33")
 def an_unseen_truncation_to_the_old_size_is_refused(cluster, a, b):
     """On such a mount a program has an empty file open. Another node writes to it, and the program empties it. That must work."""
-    ours, theirs = create(mount_under(cluster, *OWN_PROCESSES) / "f"), create(b / "f")
+    ours, theirs = create(mount_under(cluster, *UNKNOWING) / "f"), create(b / "f")
     os.write(theirs, b"b" * 100), os.fsync(theirs), os.ftruncate(ours, 0)
     kept = len((b / "f").read_bytes())
     return not kept, f"{kept} bytes were left"
@@ -1077,8 +1071,8 @@ def a_store_during_a_truncation_zeroes_anothers_append(cluster, a, b):
 @case("B25")
 @by_hand
 def a_store_during_an_unseen_truncation_zeroes_anothers_append(cluster, a, b):
-    """The same, on a mount in a container."""
-    return a_store_during_a_truncation_zeroes_anothers_append(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+    """The same, on a mount that cannot read its callers' calls."""
+    return a_store_during_a_truncation_zeroes_anothers_append(cluster, mount_under(cluster, *UNKNOWING), b)
 
 
 def helper_below(pid):
@@ -1411,12 +1405,12 @@ def a_cached_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b)
 
 @case("B74")
 def an_unseen_append_across_the_end_of_a_page_hangs(cluster, a, b):
-    """On a mount in a container, a program sets O_APPEND on an open log. The kernel sends the first part of a record with its page locked."""
+    """On a mount that cannot read its callers' calls, a program sets O_APPEND on an open log. The kernel sends the first part of a record with its page locked."""
 
     def append():
         fcntl.fcntl(file := create(c / "f"), fcntl.F_SETFL, os.O_APPEND), os.write(file, b"b" * 200), os.close(file)
 
-    c = mount_under(cluster, *OWN_PROCESSES)
+    c = mount_under(cluster, *UNKNOWING)
     (b / "f").write_bytes(b"a" * 4000), (job := start(append)).join(60)
     return (
         b / "f"
@@ -1619,25 +1613,25 @@ def zeros_are_lost_after_a_truncation_if_the_helper_is_late(cluster, a, b):
 
 @case("B25")
 def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late(cluster, a, b):
-    return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+    return clear_after_a_truncation(cluster, mount_under(cluster, *UNKNOWING), b)
 
 
 @case("B25")
 def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_held(cluster, a, b):
     """For longer than the mount waits."""
-    return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b, 40)
+    return clear_after_a_truncation(cluster, mount_under(cluster, *UNKNOWING), b, 40)
 
 
 @case("B61")
 def an_unseen_truncation_beside_an_appender_is_refused(cluster, a, b):
-    """On a mount in a container, a program empties a log again and again, while another node appends to it. No truncation may fail."""
+    """On a mount that cannot read its callers' calls, a program empties a log again and again, while another node appends to it. No truncation may fail."""
 
     def append():
         log = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
         while True:
             os.write(log, b"x" * 10), time.sleep(random.random() / 100)
 
-    file = create(mount_under(cluster, *OWN_PROCESSES) / "log")
+    file = create(mount_under(cluster, *UNKNOWING) / "log")
     neighbour = start(append)
     refused = sum(fails(os.ftruncate, file, 0) for _ in range(600))
     end(neighbour)

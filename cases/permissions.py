@@ -3,7 +3,6 @@
 import shutil, signal, threading
 
 from access import STRANGER, issue, mount_with
-from names import mount_apart
 from rig import *
 
 
@@ -163,7 +162,7 @@ def access_allows_writing_to_a_sealed_file_by_a_name_outside(cluster, a, b):
     labs = [
         a / "lab",
         b / "lab",
-        mount_with(cluster, "c", "nodefault_permissions") / "lab",
+        mount_with(cluster, "c", "noallow_other") / "lab",
         mount_with(cluster, "d", "credential=lab"),
     ]
     said = [
@@ -183,17 +182,6 @@ def access_allows_writing_to_a_directory_that_was_entered_before_its_seal(cluste
     said = [os.access(".", right) for right in (os.W_OK, os.R_OK)]
     os.chdir("/")
     return said == [False, True], f"of writing and of reading, access said {said}"
-
-
-@case("C30")
-@expected_to_fail
-def access_allows_an_unseen_caller_to_write_to_a_sealed_file(cluster, a, b):
-    (a / "tree").mkdir(), (a / "tree/file").touch()
-    cluster.run("seal", "/tree").check_returncode()
-    file = mount_apart(cluster, "c") / "tree/file"
-    assert fails(os.open, file, os.O_WRONLY)
-    said = os.access(file, os.W_OK)
-    return not said, f"access said {'yes' if said else 'no'}, and the open was refused"
 
 
 @case("C30")

@@ -4,14 +4,13 @@ import fcntl
 import mmap
 import os
 import signal
-import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from full import soon
-from locks import end, outcome, start
-from odd_callers import UNSEEING, mount_by
+from locks import end, start
+from odd_callers import UNKNOWING, mount_by
 from rig import case, create, expected_to_fail, fails
 
 PAGE = 4096
@@ -19,7 +18,7 @@ PAGE = 4096
 
 def append_beside_a_stalled_one(cluster, a, b, seconds):
     """The kernel cuts an unseen `writev` after 256 buffers. The next is mapped from a mount that pauses for so long."""
-    log = os.open(mount_by(cluster, "c", UNSEEING) / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    log = os.open(mount_by(cluster, "c", UNKNOWING) / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     (b / "source").write_bytes(b"x" * PAGE)
     last = mmap.mmap(os.open(a / "source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
     with ThreadPoolExecutor() as threads:
@@ -60,7 +59,7 @@ def share_a_log_unseen(cluster, b, *calls_of_nodes):
             time.sleep(0.005)
 
     (b / "log").write_bytes(b"h" * 2 * PAGE)
-    paths = [mount_by(cluster, name, UNSEEING) / "log" for name in "cd"]
+    paths = [mount_by(cluster, name, UNKNOWING) / "log" for name in "cd"]
     jobs = [start(repeat, call, path) for path, calls in zip(paths, calls_of_nodes, strict=True) for call in calls]
     soon(lambda: not any(job.is_alive() for job in jobs), 40)
     ends = [job.exitcode for job in jobs]
@@ -81,29 +80,6 @@ def unseen_appends_do_not_wait_for_stores_to_their_logs_heading(cluster, _, b):
 @expected_to_fail
 def an_unseen_append_that_stalls_stays_whole(cluster, a, b):
     return append_beside_a_stalled_one(cluster, a, b, 4)
-
-
-@case("C1007")
-@expected_to_fail
-def descriptions_locks_of_an_unseen_job_give_no_deadlock(cluster, a, b):
-    """Two threads wait crosswise, and a third unlocks a little later."""
-    path = mount_by(cluster, "c", UNSEEING) / "f"
-    files = [create(path), create(path)]
-
-    def lock(own, kind, first, count=1):
-        return outcome(fcntl.fcntl, files[own], fcntl.F_OFD_SETLKW, struct.pack("hhqqi", kind, 0, first, count, 0))
-
-    def wait(own):
-        said = lock(own, fcntl.F_WRLCK, 1 - own)
-        lock(own, fcntl.F_UNLCK, 0, 2)
-        return said
-
-    assert [lock(own, fcntl.F_WRLCK, own) for own in range(2)] == ["ok"] * 2
-    with ThreadPoolExecutor() as threads:
-        waits = threads.map(wait, range(2))
-        time.sleep(3)
-        lock(0, fcntl.F_UNLCK, 0)
-    return (seen := list(waits)) == ["ok"] * 2, f"the waits gave {seen}"
 
 
 @case("B13")

@@ -10,18 +10,16 @@ import os
 import random
 import resource
 import select
-import signal
 import subprocess
 import threading
 import time
 from pathlib import Path
 
 from full import soon
-from handovers import holding
-from locks import end, firewall, mount_in_group, outcome, start, within
-from odd_callers import LIBC, UNSEEING, UNTRACING, FullRing, mount_by, program_of_32_bits
+from locks import end, outcome, start, within
+from odd_callers import LIBC, UNKNOWING, FullRing, mount_by, program_of_32_bits
 from pages import submit_a_bad_buffer
-from rig import MIB, as_user, become, by_hand, case, expected_to_fail, sync
+from rig import MIB, as_user, become, by_hand, case, expected_to_fail
 
 APPEND_BY_FLAG = r"""
 long part[2] = {(long)"ours\n", 5}, done;
@@ -63,10 +61,10 @@ def append_by_flag(file):
 def an_append_whose_flag_is_unknown_overwrites_nothing(cluster, a, b):
     """Each appender has an old size, and repeats its call after EINTR."""
     program = program_of_32_bits(cluster.folder / "program", APPEND_BY_FLAG)
-    unseeing, logs = mount_by(cluster, "c", UNSEEING), {}
+    unknowing, logs = mount_by(cluster, "c", UNKNOWING), {}
     ways = {
         "32 bits": (a, lambda file: subprocess.run([program], stdout=file, check=True)),
-        "unseen": (unseeing, append_by_flag),
+        "unseen": (unknowing, append_by_flag),
     }
     for name, (mount, append) in ways.items():
         file = os.open(mount / name, os.O_WRONLY | os.O_CREAT)
@@ -99,15 +97,15 @@ def another_nodes_zeros_in_a_sparse_file_are_no_hole(cluster, a, b):
 @case("B5")
 def a_lone_writer_is_never_refused_for_being_unknown(cluster, a, b):
     """It calls the C library itself, since Python would hide an EINTR."""
-    unseeing, refused, wrong = mount_by(cluster, "c", UNSEEING), 0, []
+    unknowing, refused, wrong = mount_by(cluster, "c", UNKNOWING), 0, []
     for name, flags in ("written", os.O_WRONLY), ("cached", os.O_RDWR):
-        file, model = os.open(unseeing / name, flags | os.O_CREAT), bytearray()
+        file, model = os.open(unknowing / name, flags | os.O_CREAT), bytearray()
         for step in range(150):
             offset, data = max(0, len(model) - step % 3 * 700), bytes([step]) * 700
             refused += LIBC.pwrite(file, data, ctypes.c_size_t(700), ctypes.c_long(offset)) != 700
             model[offset : offset + 700] = data
             if step % 7 == 0:
-                (unseeing / name).read_bytes()
+                (unknowing / name).read_bytes()
             if step % 20 == 19:
                 del model[-900:]
                 os.ftruncate(file, len(model))
@@ -132,8 +130,8 @@ def a_failed_write_in_an_unknown_call_truncates_nothing(cluster, a, b):
     }
     ways = {
         "32 bits": (a, lambda what, file: subprocess.run([programs[what]], stdout=file, check=True)),
-        "untraced": (
-            mount_by(cluster, "c", UNTRACING),
+        "unknown": (
+            mount_by(cluster, "c", UNKNOWING),
             lambda what, file: as_user(calls[what], file).join(),
         ),
     }
@@ -214,34 +212,6 @@ def under_anothers_lock(b, begin, then=lambda: None):
     return meanwhile, sorted(os.listdir(b / "d"))
 
 
-@case("C1004")
-def an_untraced_jobs_lock_on_a_directory_excludes_other_nodes(cluster, a, b):
-    untracing = mount_by(cluster, "c", UNTRACING)
-    seen = under_anothers_lock(b, lambda: as_user(enter, untracing / "d", "rival"))
-    return seen == (["holder"], ["holder", "rival"]), f"under the lock and after it, the directory had {seen}"
-
-
-@case("C1032")
-def only_an_untraced_orphan_that_may_have_inherited_a_lock_waits_for_it(cluster, a, b):
-    """A script leaves two jobs in the background. One then locks a directory, and leaves an orphan of its own."""
-    untracing, (gate, opening) = mount_by(cluster, "c", UNTRACING), os.pipe()
-    script = f"""exec 8<&0
-        (read <&8; mkdir {untracing}/d/stranger) &
-        (exec 9< {untracing}/d; flock 9; ( (read <&8; mkdir {untracing}/d/heir) & )
-         sleep 1; printf '\\n\\n'; sleep 600) &"""
-    (b / "d").mkdir(), (b / "d").chmod(0o777)
-    holder = holding(lambda: enter(b / "d", "holder"))
-    jobs = subprocess.Popen(
-        ["bash", "-c", script], stdin=gate, stdout=opening, user=1234, cwd="/", start_new_session=True
-    )
-    soon((b / "d/stranger").exists, 60), soon((b / "d/heir").exists, 3)
-    meanwhile = sorted(os.listdir(b / "d"))
-    end(holder)
-    has_entered = soon((b / "d/heir").exists, 120)
-    os.killpg(jobs.pid, signal.SIGKILL)
-    return has_entered and meanwhile == ["holder", "stranger"], f"under the lock, the directory had {meanwhile}"
-
-
 @case("C1003")
 def a_mount_without_descriptors_waits_or_refuses(cluster, a, b):
     mount, log = cluster.mounts[a].pid, os.open(a / "log", os.O_WRONLY | os.O_CREAT)
@@ -292,7 +262,18 @@ def a_mount_under_another_namespaces_proc_knows_its_callers(cluster, a, b):
     )
     script = f'"$@" mount {mount} >/dev/null 2>&1 && echo mounted && setpriv --reuid 1234 --regid 1234 --groups 77 ls {mount}/group'
     done = subprocess.run(
-        [*UNSEEING, "--mount", "sh", "-c", f"{script}; umount {mount}", "sh", *cluster.command],
+        [
+            "unshare",
+            "--pid",
+            "--fork",
+            "--kill-child",
+            "--mount",
+            "sh",
+            "-c",
+            f"{script}; umount {mount}",
+            "sh",
+            *cluster.command,
+        ],
         capture_output=True,
         check=False,
         text=True,
@@ -327,44 +308,6 @@ def descriptions_locks_of_32_bits_give_no_deadlock(cluster, a, b):
     return status == 0, f"the locks gave {errno.errorcode.get(status, 'no error')}"
 
 
-@case("A1031")
-def an_untraced_reruns_truncation_covers_a_killed_jobs_bytes(cluster, a, b):
-    """The first run is killed while its node is cut off, so the file is still empty when the rerun empties it."""
-    node, untracing = mount_in_group(cluster, "node", 7000), mount_by(cluster, "c", UNTRACING)
-    (b / "out").touch(), (b / "out").chmod(0o666)
-    job = holding(lambda: os.write(os.open(node / "out", os.O_WRONLY), b"old " * 10))
-    firewall("meta skgid 7000 meta l4proto tcp drop"), job.kill(), job.join()
-    assert (b / "out").stat().st_size == 0
-
-    def rerun():
-        file = os.open(untracing / "out", os.O_WRONLY)
-        os.ftruncate(file, 0), os.write(file, b"new\n"), os.fsync(file)
-
-    as_user(rerun).join(), firewall(), sync(node / "out")
-    left = (b / "out").read_bytes()
-    return left == b"new\n", f"the rerun's output is now {left}"
-
-
-@case("C1032")
-def an_untraced_job_does_not_wait_for_its_neighbours_lock(cluster, a, b):
-    untracing, seen = mount_by(cluster, "c", UNTRACING), []
-
-    def stand_by():
-        become(1235), os.open(untracing / "d", os.O_RDONLY)
-        return outcome(os.stat, untracing / "d/holder")
-
-    under_anothers_lock(b, lambda: as_user(enter, untracing / "d", "rival"), lambda: seen.append(within(60, stand_by)))
-    return seen == ["ok"], f"a job that only has the directory open: {seen}"
-
-
-@case("B1033")
-@expected_to_fail
-def an_unseen_shells_echo_is_refused_after_another_nodes(cluster, a, b):
-    script = f"{{ echo theirs > {b}/status; echo mine; }} > {mount_by(cluster, 'c', UNSEEING)}/status"
-    shell = subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=False)
-    return shell.returncode == 0, f"the shell said: {shell.stderr.strip()}"
-
-
 @case("B1033")
 def a_plain_write_of_32_bits_is_not_refused(cluster, a, b):
     program = program_of_32_bits(cluster.folder / "program", 'return call3(WRITE, 1, "ours", 4) != 4;')
@@ -377,7 +320,7 @@ def a_plain_write_of_32_bits_is_not_refused(cluster, a, b):
 @case("B5")
 @expected_to_fail
 def an_unseen_append_by_flag_lands_in_another_nodes_hole(cluster, a, b):
-    file = os.open(mount_by(cluster, "c", UNSEEING) / "f", os.O_WRONLY | os.O_CREAT)
+    file = os.open(mount_by(cluster, "c", UNKNOWING) / "f", os.O_WRONLY | os.O_CREAT)
     os.truncate(b / "f", 100), append_by_flag(file), os.fsync(file)
     at = (b / "f").read_bytes().find(b"ours")
     return at == 100, f"the append to a file of 100 bytes is at {at}"
@@ -405,7 +348,7 @@ def an_append_by_flag_after_anothers_truncation_overwrites_nothing(cluster, a, b
     return logs == [b"theirs\nmine\n"] * 2, f"the logs hold {logs}"
 
 
-def racing_truncations(cluster, b, wrapper=UNTRACING):
+def racing_truncations(cluster, b, wrapper=UNKNOWING):
     """For each of three files, a job on each node sets its length, and two more call fstat and read. Counts the errors."""
     mount, results, jobs = mount_by(cluster, "c", wrapper), multiprocessing.Queue(), []
 
@@ -443,12 +386,5 @@ def a_traced_ftruncate_never_fails(cluster, a, b):
 
 
 @case("C1034")
-def an_untraced_ftruncate_never_gives_einval(cluster, a, b):
-    return set(seen := racing_truncations(cluster, b)) <= {"ok", "EINTR"}, f"ftruncate gave {seen}"
-
-
-@case("C1034")
-@expected_to_fail
-@by_hand
-def an_untraced_ftruncate_needs_no_repeat(cluster, a, b):
+def an_ftruncate_in_an_unknown_call_never_fails(cluster, a, b):
     return set(seen := racing_truncations(cluster, b)) == {"ok"}, f"ftruncate gave {seen}"

@@ -10,19 +10,9 @@ from binds import bind
 from cluster import mount_on_an_older_kernel
 from containers import outcome
 from durable import evict
-from names import mount_apart
 from purges_in_use import LONG_AGO, make_old, purge
 from rig import await_inodes, case, expected_to_fail
 from stops import STOPPED, eventually, state
-
-
-def older_and_apart(cluster):
-    """A mount that can neither ask its kernel what that uses, nor see its callers."""
-    mount_on_an_older_kernel(cluster)
-    os.environ["LD_PRELOAD"] = str(cluster.folder / "older.so")
-    mount = mount_apart(cluster, "apart")
-    del os.environ["LD_PRELOAD"]
-    return mount
 
 
 def purge_until(cluster, unused):
@@ -43,17 +33,12 @@ def purge_beside_holders(cluster, node, other, unused):
 
 @case("A1328")
 def a_purge_spares_a_file_that_is_only_bound_somewhere(cluster, a, _):
-    return purge_beside_holders(cluster, mount_apart(cluster, "apart"), a, ["/cached", "/unknown"])
+    return purge_beside_holders(cluster, cluster.mount("c"), a, ["/cached", "/unknown"])
 
 
 @case("A1328")
 def a_purge_spares_a_bound_file_on_an_older_kernel(cluster, a, _):
     return purge_beside_holders(cluster, mount_on_an_older_kernel(cluster), a, ["/cached", "/unknown"])
-
-
-@case("A1328")
-def a_purge_spares_all_that_an_older_kernel_has_found_for_unseen_callers(cluster, a, _):
-    return purge_beside_holders(cluster, older_and_apart(cluster), a, ["/unknown"])
 
 
 def without_a_process(*words):

@@ -4,7 +4,6 @@ import collections, ctypes, errno, fcntl, itertools, mmap, multiprocessing, rand
 
 from access import mount_with
 from names import EXCHANGE, end, error_of, libc, rename_with, start
-from pages import OWN_PROCESSES, mount_under
 from rig import *
 
 CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
@@ -152,22 +151,6 @@ def writing_back_in_bulk_overlooks_a_lease(cluster, a, b):
     return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
 
 
-@case("B63")
-@expected_to_fail
-def writing_back_in_bulk_breaks_a_lease_that_proc_hides(cluster, a, b):
-    """A job has a lease on the file that it has mapped, and renames it. Its mount is in a container with its own /proc, which lists no lease of a job outside."""
-    signal.signal(signal.SIGIO, signal.SIG_IGN)
-    subprocess.run(["mount", "--rbind", "--make-shared", cluster.folder, cluster.folder], check=True)
-    ours = mount_under(cluster, *OWN_PROCESSES, "--mount-proc", "--propagation", "unchanged")
-    (ours / "d").mkdir(), os.ftruncate(file := create(ours / "d/draft"), 64 * mmap.PAGESIZE)
-    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    with mmap.mmap(file, 0) as mapping:
-        mapping[:] = b"x" * len(mapping)
-        os.rename(ours / "d/draft", ours / "d/final")
-    is_kept = fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
-    return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
-
-
 @case("B43")
 def storing_the_same_bytes_leaves_the_time(cluster, a, b):
     """A step makes its output again in place, and that comes out the same. It must be newer than its input all the same."""
@@ -287,8 +270,8 @@ def only_look_up(name):
 
 @case("C60")
 def a_file_that_was_moved_is_taken_for_a_rename(cluster, a, b):
-    """A process uses a name, a child renames that, and the process uses the new name. The kernel checks no permissions, as on a user's own mount."""
-    os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
+    """A process uses a name, a child renames that, and the process uses the new name."""
+    os.chdir(mount := mount_with(cluster, "private", "noallow_other"))
     seen = []
     for number, last_call in enumerate((os.utime, only_look_up)):
         os.mknod("file"), os.mkdir("dir"), (server := socket.socket(socket.AF_UNIX)).bind("socket"), server.listen()
@@ -328,7 +311,7 @@ def the_first_look_up_of_a_rename_that_keeps_its_name_is_taken_for_its_second(cl
 
 
 def rename_again(cluster, first_rename):
-    os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
+    os.chdir(mount := mount_with(cluster, "private", "noallow_other"))
     os.mkdir("one")
     worker = subprocess.Popen(["sleep", "60"], cwd="one")
     only_look_up("one"), start(first_rename, "one", "two").join(), os.rename("two", "three")

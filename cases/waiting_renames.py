@@ -6,9 +6,8 @@ import subprocess
 import time
 
 from cluster import pinned, within
-from conditions import forbid_tracing
 from locks import start
-from rig import by_hand, case, expected_to_fail, on, sync
+from rig import case, expected_to_fail, on, sync
 from snap_directories import shell
 
 NO_STANDBY = on(lambda _: ["--standbys", 0])
@@ -69,15 +68,6 @@ def a_rename_that_moves_nothing_above_a_dead_rank_does_not_wait_for_it(cluster, 
 
 @case("G1705")
 @expected_to_fail
-@by_hand
-@NO_STANDBY
-def a_rename_holds_up_no_other_on_a_mount_that_may_not_trace(cluster, *_):
-    forbid_tracing(cluster)
-    return rename_beside(cluster, cluster.mount("untraced"), "near/x/link", "near/link", 1, signal.SIGKILL)
-
-
-@case("G1705")
-@expected_to_fail
 @NO_STANDBY
 def a_rename_that_is_sent_as_its_rank_falls_silent_holds_up_no_other(cluster, a, _):
     return rename_beside(cluster, a, "near/x/link", "near/link", 1, signal.SIGSTOP, head_start=0)
@@ -94,10 +84,3 @@ def a_limited_job_that_makes_names_holds_up_no_rename_in_its_directory(cluster, 
     seen = within(15, lambda: [(os.rename(back, there), os.rename(there, back)) for _ in range(3)] and None)
     os.killpg(flood.pid, signal.SIGKILL)
     return seen is None, f"six renames {seen or 'ended'}"
-
-
-@case("C640")
-@expected_to_fail
-def a_limited_job_holds_up_no_rename_on_a_mount_that_may_not_trace(cluster, _, b):
-    forbid_tracing(cluster)
-    return a_limited_job_that_makes_names_holds_up_no_rename_in_its_directory(cluster, cluster.mount("untraced"), b)

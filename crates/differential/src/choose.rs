@@ -13,7 +13,7 @@ use rustix::fs::{
 
 use crate::{
     call::{Bits, Call, Noise, Place, Slot, Step, Target},
-    cluster::{Fault, MOUNTS, RANKS, are_sticky_directories_protected, kernel_checks_permissions},
+    cluster::{Fault, MOUNTS, RANKS},
     compare::LONG_AGO,
     pair::{Pair, SLOTS},
     users::{GROUPS, ROOT, USERS, User},
@@ -40,9 +40,6 @@ pub struct Chooser {
     mount: usize,
     /// The last path from the top. To use it again, often from another mount, is what finds stale caches.
     last_path: String,
-    first_mount: usize,
-    /// Those of set-uid, set-gid and sticky that may be used.
-    special_bits: u32,
 }
 
 /// What a path should end in. It is only a leaning, since errors need testing too.
@@ -57,20 +54,7 @@ enum Wanted {
 
 impl Chooser {
     pub fn new(seed: u64, local: PathBuf) -> Chooser {
-        // The first mount lacks those protections. So where they are on, a seed leaves out either that or the sticky bit.
-        let (first_mount, special_bits) = match are_sticky_directories_protected() {
-            false => (0, 0o7000),
-            true if seed.is_multiple_of(2) => (1, 0o7000),
-            true => (0, 0o6000),
-        };
-        Chooser {
-            random: SmallRng::seed_from_u64(seed),
-            local,
-            mount: first_mount,
-            last_path: NAMES[0].into(),
-            first_mount,
-            special_bits,
-        }
+        Chooser { random: SmallRng::seed_from_u64(seed), local, mount: 0, last_path: NAMES[0].into() }
     }
 
     pub fn fault(&mut self, step: u64) -> Option<Fault> {
@@ -84,7 +68,7 @@ impl Chooser {
 
     pub fn step(&mut self, pair: &Pair) -> Step {
         if self.percent(40) {
-            self.mount = self.random.random_range(self.first_mount..MOUNTS);
+            self.mount = self.random.random_range(0..MOUNTS);
         }
         let call = match self.random.random_range(0..100) {
             0..30 => self.call_on_names(pair),
@@ -249,12 +233,10 @@ impl Chooser {
             if flags.contains(OFlags::CREATE) && self.percent(50) { Wanted::FreeName } else { Wanted::File };
         // A file that is open already, so that mounts share it.
         let shared = pair.open(self.random.random_range(0..SLOTS)).filter(|_| self.percent(40));
-        let suits_this_mount = |path: &str| kernel_checks_permissions(self.mount) || !path.contains('.');
-        let place =
-            match shared.filter(|open| open.place.from.is_none() && suits_this_mount(&open.place.path)) {
-                Some(open) => open.place.clone(),
-                None => self.place(pair, wanted),
-            };
+        let place = match shared.filter(|open| open.place.from.is_none()) {
+            Some(open) => open.place.clone(),
+            None => self.place(pair, wanted),
+        };
         Call::Open(slot, place, flags, self.mode())
     }
 
@@ -280,7 +262,7 @@ impl Chooser {
             0..3 => path += "/",
             3..6 => path += "/a",
             6 => path += &"long".repeat(64),
-            7..40 if kernel_checks_permissions(self.mount) => {
+            7..40 => {
                 let is_below_the_top = from
                     .and_then(|slot| pair.local().known_path(slot))
                     .is_some_and(|path| path != Path::new(""));
@@ -344,7 +326,7 @@ impl Chooser {
         let usual = self.one_of(&[0o777, 0o777, 0o777, 0o775, 0o770, 0o755, 0o767, 0o707]);
         let rights = if self.percent(15) { self.random.random_range(0..0o1000) } else { usual };
         let special = if self.percent(35) { self.random.random_range(0..8) } else { 0 };
-        Bits((special << 9) & self.special_bits | rights)
+        Bits(special << 9 | rights)
     }
 
     /// As Linux encodes one. A few lack the mask that they need.

@@ -16,18 +16,6 @@ pub const RANKS: usize = 3;
 pub const MOUNTS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// It does on all but the first mount.
-pub fn kernel_checks_permissions(mount: usize) -> bool {
-    mount > 0
-}
-
-/// Linux's optional protections, which need the kernel's checks.
-pub fn are_sticky_directories_protected() -> bool {
-    let is_off =
-        |name| fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|it| it.starts_with(b"0"));
-    !["symlinks", "regular", "fifos"].into_iter().all(is_off)
-}
-
 pub enum Fault {
     Move { directory: String, rank: usize },
     KillHolder { rank: usize },
@@ -49,11 +37,9 @@ impl Cluster {
     pub fn start(binary: &Path, scratch: &Path) -> Result<Cluster> {
         let mut cluster = Cluster { binary: binary.into(), dir: scratch.join("cluster"), mounts: Vec::new() };
         cluster.start_missing()?;
-        for number in 0..MOUNTS {
-            let options =
-                if kernel_checks_permissions(number) { "suid" } else { "suid,nodefault_permissions" };
+        for _ in 0..MOUNTS {
             // A local disk moves a time of access at a read, and a mount at the `open`. See `atimes`.
-            cluster.mount(&format!("{options},noatime"))?;
+            cluster.mount("suid,noatime")?;
         }
         Ok(cluster)
     }
@@ -122,12 +108,7 @@ impl Cluster {
     }
 
     fn rankfs(&self, words: &[&str]) -> Result<String> {
-        let mut command = Command::new(&self.binary);
-        // Such a mount stands for each user's own.
-        if words.iter().any(|word| word.contains("nodefault_permissions")) {
-            command.env("RANKFS_BREACH", "NoKernelChecks");
-        }
-        let output = command.args(words).env("RANKFS_CLUSTER", &self.dir).output();
+        let output = Command::new(&self.binary).args(words).env("RANKFS_CLUSTER", &self.dir).output();
         let output = output.with_context(|| format!("cannot run {}", self.binary.display()))?;
         let [out, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         ensure!(output.status.success(), "`rankfs {}` failed: {out}{errors}", words.join(" "));

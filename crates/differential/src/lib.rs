@@ -75,7 +75,7 @@ pub fn run(options: &Options) -> Result<Report> {
         compared.with_context(|| format!("seed {} found a difference", options.seed)).map(|()| faults)
     })?;
     let tally = pair.finish();
-    let mounts = [cluster.mount("relatime")?, cluster.mount("relatime,nodefault_permissions")?];
+    let mounts = [cluster.mount("relatime")?, cluster.mount("relatime")?];
     let moved_atimes = atimes::compare(options.seed, &local, &mounts)?;
     cluster.check()?;
     Ok(Report { tally, faults, moved_atimes })

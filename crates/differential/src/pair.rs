@@ -154,11 +154,7 @@ impl Pair {
         let starts_in_a_removed_directory = (step.call.targets().iter()).any(|target| {
             target.slot().and_then(|slot| self.open(slot)?.removed_by).is_some_and(|by| by != step.mount)
         });
-        let case = Case { step: &step, disk, mount, mounted: &mounted, starts_in_a_removed_directory };
-        if let Some(difference) = case.is_refused_by_the_old_tree() {
-            self.tally.note_tolerated(difference);
-            return Ok(());
-        }
+        let case = Case { step: &step, mounted: &mounted, starts_in_a_removed_directory };
         // To wait for the local disk would show nothing.
         let is_sync = matches!(step.call, Call::Fsync(_));
         let local = if is_sync { Ok(Answer::Done) } else { step.user.acts(|| disk.make(&step.call)) };

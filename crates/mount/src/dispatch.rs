@@ -4,11 +4,10 @@ use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo, InitFlags, IoctlFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
-    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, Whence, WriteFlags,
-    XattrFlags,
+    FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo, InitFlags, IoctlFlags, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, Whence, WriteFlags, XattrFlags,
 };
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
@@ -82,7 +81,7 @@ impl Filesystem {
 
     /// For a request that takes no work. Under `.snap` nothing can be written, so there is nothing to save or to lock.
     fn settle<T: Send + 'static>(&self, req: &Request, reply: impl Answer<T>, result: Result<T, Errno>) {
-        self.0.serve(req, reply, |_| std::future::ready(result));
+        self.0.serve_anybody(req, reply, |_| std::future::ready(result));
     }
 
     fn release_past(&self, req: &Request, opening: FileHandle, reply: ReplyEmpty) {
@@ -105,7 +104,7 @@ impl fuser::Filesystem for Filesystem {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
         }
-        // This turns `default_permissions` on. Without it, that option would refuse those whom only a list lets in.
+        // Without it, the kernel would refuse those whom only a list lets in.
         if self.0.kernel_checks_acls {
             _ = config.add_capabilities(InitFlags::FUSE_POSIX_ACL);
         }
@@ -228,6 +227,9 @@ impl fuser::Filesystem for Filesystem {
         let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk).map(Some);
         let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
         match self.0.kernel.fixed(id) {
+            _ if id == INodeNo::ROOT && self.0.is_an_outsider(req.pid()) => {
+                self.0.serve_anybody(req, reply, |call| call.getattr(id, false).map_ok(Some))
+            }
             Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
             None => self.0.serve(req, reply, |call| call.answer_getattr(id, file, is_within_a_walk)),
         }
@@ -238,25 +240,16 @@ impl fuser::Filesystem for Filesystem {
         if is_past(id) { return self.settle::<Attr>(req, reply, Err(Errno::ReadOnly)) }
         self.0.kernel.note_no_rename(req.pid());
         let set = convert::set_attr(set, file.is_some());
-        let (kernel, pid) = (&self.0.kernel, req.pid());
-        let has_looked = kernel.use_look_for_capabilities(id, pid);
-        if file.is_some() && let Some(size) = set.size && !kernel.is_callers_truncation(id, pid, has_looked, size) {
+        let has_looked = self.0.kernel.use_look_for_capabilities(id, req.pid());
+        if file.is_some() && let Some(size) = set.size && !has_looked {
             return self.0.serve(req, reply, |call| call.refuse_truncation(id, size));
         }
         self.0.serve_checked(req, reply, Groups::to_set(&set), move |call| call.setattr(id, set));
     }
 
-    fn access(&self, req: &Request, id: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        if is_past(id) {
-            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_access(id, mask.bits() as u16));
-        }
-        self.0.kernel.note_no_rename(req.pid());
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.access(id, mask.bits() as u16));
-    }
-
     fn statfs(&self, req: &Request, id: INodeNo, reply: ReplyStatfs) {
         self.0.kernel.note_no_rename(req.pid());
-        self.0.serve(req, reply, move |call| call.statfs(id));
+        self.0.serve_anybody(req, reply, move |call| call.statfs(id));
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -328,6 +321,7 @@ impl fuser::Filesystem for Filesystem {
             owner: Option<LockOwner>, reply: ReplyData) {
         if is_past(id) { return self.0.serve(req, reply, |call| call.past_read(file, offset, length)) }
         if id == CANARY { return reply.data(&canary::CONTENTS) }
+        let Some(reply) = self.0.admit(req, reply) else { return };
         // Only a read that goes round the cache names its owner.
         let fills_cache = owner.is_none();
         let runtime = self.0.runtime_for(length);
@@ -338,6 +332,7 @@ impl fuser::Filesystem for Filesystem {
              flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite) {
         if id == CANARY { return self.0.canary.hold(reply) }
         let (source, data) = (Source::of(how, flags, owner), Bytes::copy_from_slice(data));
+        let Some(reply) = (if source == Source::Mapping { Some(reply) } else { self.0.admit(req, reply) }) else { return };
         let if_killed = if source == Source::Mapping { IfKilled::Finish } else { IfKilled::Abandon };
         self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, source, data));
     }
@@ -363,7 +358,7 @@ impl fuser::Filesystem for Filesystem {
     fn fsync(&self, req: &Request, id: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
-        self.0.serve(req, reply, |call| call.fsync(file));
+        self.0.serve_anybody(req, reply, |call| call.fsync(file));
     }
 
     fn release(&self, req: &Request, id: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
@@ -374,7 +369,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| async move {
+        self.0.serve_anybody(req, reply, |call| async move {
             // For `syncfs` the kernel has sent the dirty pages by now. For `sync` it has only begun to.
             call.mount.kernel.write_all_back().await;
             let hears = async { call.is_listening().await && crate::callers::syncs_the_machine(call.pid).await != Ok(true) };
@@ -435,7 +430,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn fsyncdir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
-        self.0.serve(req, reply, |call| call.fsyncdir(id, dir));
+        self.0.serve_anybody(req, reply, |call| call.fsyncdir(id, dir));
     }
 
     fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

@@ -20,6 +20,7 @@ mod helper;
 mod kernel_cache;
 mod live;
 mod options;
+mod outsiders;
 mod predecessors;
 mod quotas;
 mod rate_limits;
@@ -78,9 +79,9 @@ pub enum Error {
     )]
     ForeignProc(io::Error),
     #[error(
-        "a mount that lets other users in needs the kernel's checks of permissions: give -o default_permissions, or -o noallow_other. With those checks, each path waits for every rank along it unless the mount has CAP_SYS_ADMIN and CAP_SYS_PTRACE"
+        "cannot mount, as the mount could not trace the programs that use it: {0}. Mount as root. Only snapshots and sealed trees can do without that"
     )]
-    OpenToStrangers,
+    Blind(&'static callers::Blindness),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
     #[error("some changes were lost before they were safe: {0}")]
@@ -101,10 +102,10 @@ pub struct Mount {
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
         callers::find_own_proc().map_err(Error::ForeignProc)?;
-        if options.is_open_to_strangers() {
-            return Err(Error::OpenToStrangers);
-        } else if options.ignores_nodefault_permissions() {
-            tracing::warn!("nodefault_permissions has no effect beside allow_other, dev or sealed");
+        if let Err(lack) = callers::prove_sight()
+            && !options.is_frozen()
+        {
+            return Err(Error::Blind(lack));
         }
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
@@ -114,13 +115,11 @@ impl Mount {
         };
         // The kernel would let root read everything, which a credential that squashes root must not.
         let root_reads_all = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_ok();
-        // The kernel answers `access` by itself if it checks permissions, so it must know.
+        // The kernel answers `access` by itself, so it must know.
         let writing = client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
-        let guards_access = options.kernel_checks_permissions()
-            && !(is_read_only && root_reads_all)
-            && callers::can_see_every_check();
+        let guards_access = !(is_read_only && root_reads_all) && callers::can_trace();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
         shared.client.keep_killed_callers();
@@ -135,10 +134,8 @@ impl Mount {
         }
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
-        if options.kernel_checks_permissions() && !options.sealed && !callers::can_see_stacks() {
-            tracing::warn!(
-                "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o noallow_other"
-            );
+        if callers::has_a_private_pid_namespace() && !shared.sealed.kernel_decides {
+            tracing::info!("{}", outsiders::REFUSAL);
         }
         shared.kernel.note_read_only(is_read_only);
         let config = options.config(is_read_only);
@@ -151,7 +148,7 @@ impl Mount {
                 shared.page_cache.refuse_stores();
                 why += ". For the same reason, writable shared mappings give ENODEV";
             }
-            fallback = Some(fall_back(&shared.client, accepts_unsaved_syncs, why));
+            fallback = Some(fall_back(&shared, accepts_unsaved_syncs, why));
         };
         let Attached { session, tripwire } =
             attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
@@ -186,7 +183,7 @@ impl Mount {
         let (needs_canary, mount) = (tripwire.is_some(), shared.clone());
         tokio::spawn(async move {
             if needs_canary && let Err(why) = mount.place_canary().await {
-                fallback = Some(fall_back(&mount.client, accepts_unsaved_syncs, why));
+                fallback = Some(fall_back(&mount, accepts_unsaved_syncs, why));
             }
             on_ready(fallback);
         });
@@ -226,15 +223,14 @@ impl Mount {
 }
 
 /// For a mount that cannot keep `syncfs` true by answering it. Returns the effect, in words.
-fn fall_back(client: &Client, accepts_unsaved_syncs: bool, why: String) -> String {
+fn fall_back(mount: &Shared, accepts_unsaved_syncs: bool, why: String) -> String {
     let effect = if accepts_unsaved_syncs {
         format!("syncfs and umount may save nothing, as {why}")
     } else {
-        client.make_synchronous();
+        mount.client.make_synchronous();
         format!("each change waits until it is safe, which is slow, as {why}")
     };
-    tracing::warn!("{effect}");
-    client.report_fallback(effect.clone());
+    mount.report_shortcoming(&effect);
     effect
 }
 

@@ -1,7 +1,6 @@
 //! How to mount.
 
 use fuser::{MountOption, SessionACL};
-use rankfs_proto::probe::Breach;
 
 use crate::Readers;
 
@@ -21,9 +20,8 @@ pub struct Options {
     pub source: String,
     /// The directory of the file system that appears at the mount point.
     pub root: String,
-    // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. It
-    // is off because it needs the kernel's checks, with which an ordinary user's mount waits for every rank along a
-    // path. Turn it on, along with `default_permissions`, to share such a mount. See journal bug-H7.
+    // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. Turn it on to
+    // share an ordinary user's mount of a snapshot or a sealed tree.
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
     // Off by default. The kernel then asks nothing about what it has read before: a warm start of Python took 105
@@ -40,7 +38,7 @@ pub struct Options {
     // `nolend` is off by default. It saves the mount the recall of loans, a gain that was not measured. It is off
     // because a `stat` five levels down then takes 19 trips, against 14. Turn it on to rule loans out as the cause
     // of a fault, or to measure them. See journal 334.
-    /// Lets the kernel keep busy directories' names, if it checks permissions and the mount can see its callers' system calls.
+    /// Lets the kernel keep busy directories' names.
     lend: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
@@ -49,16 +47,11 @@ pub struct Options {
     // journal 286.
     /// Shows the snapshots under `.snap`.
     pub snap: bool,
-    // `default_permissions` is off where the mount has one user, who gains nothing from it. It costs a trip for each
-    // step of a path: five starts of Python took 2.20 s against 1.54, in an early build. Turn it on to put an overlay
-    // on such a mount. A shared mount always has it. See journals 95 and bug-H1411.
-    /// `default_permissions` or its opposite, if either was given.
-    default_permissions: Option<bool>,
     // `noacl` is off by default. It saves a trip for each step of a path through a directory that is not the caller's
     // own: two in place of three. It is off because the kernel then checks by modes alone. So it refuses those whom only
     // a list lets in, and the mount must refuse outright those whom a list gives less than the mode. Turn it on where
     // nobody uses lists. See journal 187.
-    /// Whether a kernel that checks permissions is told of access control lists. The mount and the ranks go by them anyway.
+    /// Whether the kernel is told of access control lists. The mount and the ranks go by them anyway.
     acl: bool,
     // `mmap` is off by default. It matters only on a mount that the kernel does not tell of `sync` and `syncfs`, where it
     // allows shared mappings that can be written, and so SQLite's WAL, LMDB and `numpy.memmap`. It is off because both
@@ -81,7 +74,6 @@ impl Options {
             lend: true,
             snapshot: None,
             snap: true,
-            default_permissions: None,
             acl: true,
             mmap: false,
             flags: Vec::new(),
@@ -94,9 +86,8 @@ impl Options {
         match option.split_once('=').unwrap_or((option, "")) {
             ("allow_other" | "noallow_other", "") => self.allow_other = option == "allow_other",
             ("follow_callers" | "nofollow_callers", "") => self.follow_callers = option == "follow_callers",
-            ("default_permissions" | "nodefault_permissions", "") => {
-                self.default_permissions = Some(option == "default_permissions")
-            }
+            // The kernel opens devices and does much else without asking, so it always checks permissions.
+            ("default_permissions" | "nodefault_permissions", "") => {}
             ("lend" | "nolend", "") => self.lend = option == "lend",
             ("acl" | "noacl", "") => self.acl = option == "acl",
             ("mmap", "") => self.mmap = true,
@@ -120,38 +111,18 @@ impl Options {
         Ok(())
     }
 
-    /// The kernel opens devices and does much else without asking, so only its own checks keep users apart.
-    ///
-    /// With them a mount that cannot read stacks waits for every rank along a path, and only root's helper can touch
-    /// other users' files. So they are not forced on such a mount, which [is refused](Self::is_open_to_strangers) instead.
-    pub(crate) fn kernel_checks_permissions(&self) -> bool {
-        let is_shared = self.allow_other && rustix::process::geteuid().is_root();
-        let is_forced = is_shared && crate::callers::can_see_stacks() && !Breach::NoKernelChecks.planted();
-        self.sealed
-            || self.flags.contains(&MountOption::Dev)
-            || is_forced
-            || self.default_permissions.unwrap_or(is_shared)
-    }
-
-    pub(crate) fn is_open_to_strangers(&self) -> bool {
-        self.allow_other && !self.kernel_checks_permissions() && !Breach::NoKernelChecks.planted()
-    }
-
-    pub(crate) fn ignores_nodefault_permissions(&self) -> bool {
-        self.default_permissions == Some(false) && self.kernel_checks_permissions()
+    /// Nothing that it shows can change, so it is exact even if it cannot trace its callers.
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.sealed || self.snapshot.is_some()
     }
 
     pub(crate) fn lends(&self) -> bool {
-        self.lend
-            && self.kernel_checks_permissions()
-            && !self.sealed
-            && self.snapshot.is_none()
-            && crate::callers::can_see_every_check()
+        self.lend && !self.is_frozen()
     }
 
     /// On a sealed tree's own mount nobody else checks, and the kernel asks only once for each list.
     pub(crate) fn kernel_checks_acls(&self) -> bool {
-        self.kernel_checks_permissions() && (self.acl || self.sealed)
+        self.acl || self.sealed
     }
 
     // `sync` is off by default. With it, every change is safe once it returns, so an eviction loses none. It is off
@@ -184,7 +155,7 @@ impl Options {
     }
 
     pub(crate) fn is_read_only(&self) -> bool {
-        self.sealed || self.snapshot.is_some() || self.flags.contains(&MountOption::RO)
+        self.is_frozen() || self.flags.contains(&MountOption::RO)
     }
 
     pub(crate) fn config(&self, is_read_only: bool) -> fuser::Config {
@@ -196,9 +167,7 @@ impl Options {
             config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
             config.mount_options.push(MountOption::RO);
         }
-        if self.kernel_checks_permissions() {
-            config.mount_options.push(MountOption::DefaultPermissions);
-        }
+        config.mount_options.push(MountOption::DefaultPermissions);
         config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
         config.n_threads = Some(Readers::wanted());
         config.clone_fd = true;

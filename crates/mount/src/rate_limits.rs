@@ -18,12 +18,8 @@ const MAX_NOTED: usize = 4096;
 pub struct Turns(Mutex<FxHashSet<u32>>);
 
 impl Call {
-    /// Only a kernel that checks permissions is sure to make a request in each walk.
     pub fn paces_walks(&self) -> bool {
-        self.mount.client.knows_of_limits()
-            && self.mount.kernel_checks_permissions
-            && self.pid != callers::UNSEEN
-            && callers::can_see_stacks()
+        self.mount.client.knows_of_limits() && callers::can_trace()
     }
 
     pub fn is_over_its_limit(&self) -> bool {

@@ -30,7 +30,11 @@ use crate::{
         kills::Kills,
         mount_points::MountPoints,
     },
-    fuse::{answer::Answer, attach::canary::Canary, readers::Readers},
+    fuse::{
+        answer::{Answer, Fail},
+        attach::canary::Canary,
+        readers::Readers,
+    },
     handles::Handles,
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
     live::{
@@ -38,6 +42,7 @@ use crate::{
         Rehearsals, locks::jobs::Jobs,
     },
     options::Atimes,
+    outsiders::Shortcomings,
     rate_limits::Turns,
     sealed::Sealed,
     snapshots::{Past, is_past},
@@ -66,9 +71,7 @@ pub struct Shared {
     pub kernel: Arc<Kernel>,
     pub canary: Canary,
     pub page_cache: Arc<PageCache>,
-    /// The mount has `default_permissions`.
-    pub kernel_checks_permissions: bool,
-    /// And those checks go by access control lists.
+    /// The kernel's checks of permissions go by access control lists.
     pub kernel_checks_acls: bool,
     pub is_root_squashed: bool,
     pub open_files: OpenFiles,
@@ -88,6 +91,7 @@ pub struct Shared {
     pub past: Past,
     pub loans: Option<Arc<Loans>>,
     pub atimes: Atimes,
+    pub shortcomings: Shortcomings,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
@@ -148,7 +152,6 @@ impl Shared {
             files,
             client,
             kernel,
-            kernel_checks_permissions: options.kernel_checks_permissions(),
             kernel_checks_acls: options.kernel_checks_acls(),
             open_files: OpenFiles::new(),
             open_directories: Handles::new(),
@@ -164,6 +167,7 @@ impl Shared {
             mount_points: MountPoints::default(),
             sealed,
             atimes: options.atimes(),
+            shortcomings: Shortcomings::default(),
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
@@ -200,7 +204,8 @@ impl Shared {
         let (_runtime, pid) = (self.runtime.enter(), request.pid());
         let call =
             Call { mount: self.clone(), caller: Caller { thread: Thread(pid), ..caller_of(request) }, pid };
-        let needs_more = self.directory_locks.may_have_any()
+        let needs_more = self.is_an_outsider(pid)
+            || self.directory_locks.may_have_any()
             || call.recall().is_some()
             || call.is_over_its_limit()
             || self.is_root_squashed && call.caller.is_root();
@@ -210,9 +215,35 @@ impl Shared {
         None
     }
 
+    /// Refuses an [outsider](crate::outsiders), and gives anybody else's reply back.
+    pub fn admit<R: Fail>(self: &Arc<Self>, request: &Request, reply: R) -> Option<R> {
+        if !(R::IS_AWAITED && self.is_an_outsider(request.pid())) {
+            return Some(reply);
+        }
+        reply.fail(fuser::Errno::EACCES);
+        self.pause(request.pid());
+        None
+    }
+
     /// For an operation that checks no permission.
     pub fn serve<R, T, F>(self: &Arc<Self>, request: &Request, reply: R, operation: impl FnOnce(Call) -> F)
     where
+        R: Answer<T>,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        if let Some(reply) = self.admit(request, reply) {
+            self.serve_anybody(request, reply, operation);
+        }
+    }
+
+    /// The same, for one that is done for outsiders too.
+    pub fn serve_anybody<R, T, F>(
+        self: &Arc<Self>,
+        request: &Request,
+        reply: R,
+        operation: impl FnOnce(Call) -> F,
+    ) where
         R: Answer<T>,
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -291,8 +322,11 @@ impl Shared {
             self.reply(pid, || reply.fail(fuser::Errno::EIO));
             return self.pause(pid);
         }
-        let caller =
-            Caller { process_group: Some(callers::group_of(pid)), thread: Thread(pid), ..caller_of(request) };
+        let caller = Caller {
+            process_group: Some(callers::group_of(pid)),
+            thread: Thread(pid),
+            ..self.identity_of(request)
+        };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
@@ -364,7 +398,7 @@ impl Shared {
     }
 }
 
-fn caller_of(request: &Request) -> Caller {
+pub fn caller_of(request: &Request) -> Caller {
     match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
         // Groups never matter to root.
         (0, gid) => Caller { gid, ..Caller::root() },

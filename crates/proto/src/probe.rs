@@ -191,8 +191,8 @@ pub enum Breach {
     CachedReads,
     /// A mount lets the kernel find one inode at both names of a rename, which then succeeds by itself.
     KernelAnswersRenames,
-    /// A shared mount heeds `nodefault_permissions`, so that only the mount and the ranks keep its users apart.
-    NoKernelChecks,
+    /// A mount knows no caller's system call, as if every program were of 32 bits. That may cost time, but no data.
+    CallsAreUnknown,
     /// Lost writes are reported to one flush only.
     ErrorOnce,
     /// A killed job's writes go on top of later ones.

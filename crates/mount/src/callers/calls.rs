@@ -1,13 +1,14 @@
 //! The system call in which a thread waits.
 //!
-//! It is unknown for a thread that the mount may not trace, for a worker of io_uring, and for a program of 32 bits, whose calls
-//! have other numbers. Nor need it be the call that has made the request: the kernel runs a ring's linked `O_DIRECT` transfer
+//! It is unknown for a worker of io_uring, and for a program of 32 bits, whose calls have other numbers.
+//! Nor need it be the call that has made the request: the kernel runs a ring's linked `O_DIRECT` transfer
 //! on the thread that submitted it, whatever that is doing.
 
 use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use libc::c_long;
 use parking_lot::Mutex;
+use rankfs_proto::probe::Breach;
 use tokio::time::sleep;
 
 use super::{
@@ -33,20 +34,24 @@ impl SystemCall {
     pub const NONE: c_long = -1;
 
     pub async fn of(pid: u32) -> Known<SystemCall> {
-        SystemCall::parse(&line_once_asleep(pid).await?)
+        SystemCall::of_a_caller(&line_once_asleep(pid).await?)
     }
 
     /// The same for a thread that cannot be closing its files in `execve`. That mostly takes no other thread.
     pub async fn of_writer(pid: u32) -> Known<SystemCall> {
         match line_if_asleep(pid) {
-            Some(line) => SystemCall::parse(&line),
+            Some(line) => SystemCall::of_a_caller(&line),
             None => SystemCall::of(pid).await,
         }
     }
 
     /// The same, if a first look shows it.
     pub fn at_first_look(pid: u32) -> Known<SystemCall> {
-        SystemCall::parse(&line_if_asleep(pid).ok_or(Unknown::Hidden)?)
+        SystemCall::of_a_caller(&line_if_asleep(pid).ok_or(Unknown::Hidden)?)
+    }
+
+    pub(super) fn of_a_caller(line: &str) -> Known<SystemCall> {
+        if Breach::CallsAreUnknown.planted() { Err(Unknown::Hidden) } else { SystemCall::parse(line) }
     }
 
     /// A line has the number, any arguments, the stack pointer and the program counter.

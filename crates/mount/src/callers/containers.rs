@@ -18,7 +18,7 @@ use rankfs_proto::{
 
 use crate::{
     callers::{self, SystemCall},
-    serve::{Call, Result},
+    serve::Call,
 };
 
 /// A thread as it is by itself, whatever an overlay makes of it.
@@ -74,24 +74,14 @@ impl Call {
     }
 
     /// For any `statfs`, which an overlay asks of each layer as it is mounted.
-    ///
-    /// It lets every user in, under its mounter's name, and judges them by the modes that the kernel has. Those are old, and lack
-    /// the sticky bit, unless the kernel checks permissions.
-    pub async fn allow_layer(&self) -> Result<()> {
+    pub async fn note_possible_layer(&self) {
         let may_be_an_overlay = match callers::stack(self.pid).await {
-            Some(stack) if stack.is_under_an_overlay() && !self.mount.kernel_checks_permissions => {
-                tracing::warn!(
-                    "refused an overlay, which would not keep users apart: mount with -o default_permissions"
-                );
-                return Err(Errno::Invalid);
-            }
             Some(stack) => stack.is_under_an_overlay(),
             None => !SystemCall::of(self.pid)
                 .await
                 .is_ok_and(|call| call.is_any(&[libc::SYS_statfs, libc::SYS_fstatfs])),
         };
         self.mount.sealed.may_be_a_layer.fetch_or(may_be_an_overlay, Relaxed);
-        Ok(())
     }
 
     /// None if it cannot be seen.
@@ -115,7 +105,7 @@ impl Call {
         let thread =
             (uids != *OWN_UIDS).then(|| callers::membership(pid, uid, self.caller.gid).ok()?).flatten();
         let mut powers = thread.map_or(0, |thread| thread.capabilities as u32 & OVER_FILES);
-        if self.mount.kernel_checks_permissions && self.is_under_an_overlay().await {
+        if self.is_under_an_overlay().await {
             let acts_as_its_root = uids.iter().any(|(inside, outside)| (*inside, outside.start) == (0, uid));
             powers |= if acts_as_its_root && uids != *OWN_UIDS { OVER_FILES } else { OF_AN_OVERLAY };
         }

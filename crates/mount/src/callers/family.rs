@@ -9,12 +9,12 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
-    Known, Mapping, SystemCall, UNSEEN, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in,
-    path, read, read_shared_mappings, transfers::device_in_maps, with_parent,
+    Known, Mapping, SystemCall, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
+    read_shared_mappings, transfers::device_in_maps,
 };
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
@@ -120,15 +120,14 @@ impl Look {
     }
 
     /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks. One that the
-    /// mount cannot see may have any of the file's that no stranger is seen to have taken.
+    /// mount cannot see may have any of the file's.
     pub fn flock(&mut self, descriptor: Descriptor, name: &str) -> Known<Option<LockMode>> {
         let find = |list: &str| list.lines().find_map(|line| flock_in(line, name));
         match self.info(descriptor).map(find) {
             Err(Unknown::Hidden) if !super::exists(descriptor.pid) => Ok(None),
             Err(Unknown::Hidden) => {
                 let mut lines = borrowed(self.all_locks.get_or_insert_with(all_locks))?.lines();
-                Ok(lines
-                    .find_map(|line| flock_in(line, name).filter(|_| !is_a_strangers(line, descriptor.pid))))
+                Ok(lines.find_map(|line| flock_in(line, name)))
             }
             found => found,
         }
@@ -156,26 +155,6 @@ impl Look {
     fn info(&mut self, descriptor: Descriptor) -> Known<&str> {
         borrowed(self.infos.entry(descriptor).or_insert_with(|| descriptor.info_again()))
     }
-}
-
-/// Whether the lock in this line of `/proc/locks` was surely taken by a process that is not this one, nor descends from it.
-fn is_a_strangers(line: &str, pid: u32) -> bool {
-    const MAX_DOUBTED: usize = 1 << 16;
-    // Once a taker has exited, a stranger may get its number.
-    static DOUBTED: LazyLock<Mutex<FxHashSet<(u32, u32)>>> = LazyLock::new(Mutex::default);
-    let own = with_parent(pid).ok().flatten().map(|(own, _)| own);
-    let taker = line.split_whitespace().nth(4).and_then(|it| it.parse().ok()).filter(|&it| it != UNSEEN);
-    let lineage: Vec<_> = std::iter::successors(taker, |&it| Some(with_parent(it).ok()??.1)).collect();
-    let (Some(own), Some(taker)) = (own, taker) else { return false };
-    let mut doubted = DOUBTED.lock();
-    if lineage.last() == Some(&UNSEEN) && !lineage.contains(&own) {
-        return !doubted.contains(&(own, taker));
-    }
-    if doubted.len() == MAX_DOUBTED {
-        doubted.clear();
-    }
-    doubted.insert((own, taker));
-    false
 }
 
 fn borrowed(text: &Known<String>) -> Known<&str> {

@@ -14,10 +14,11 @@ pub mod kills;
 pub mod mount_points;
 mod paths;
 mod purposes;
+mod sight;
 mod transfers;
 pub mod unopened;
 
-use std::{fs, str::FromStr, sync::LazyLock, time::Duration};
+use std::{fs, str::FromStr, time::Duration};
 
 use nix::unistd::getpgid;
 use rankfs_proto::{Caller, Core, Kind};
@@ -38,6 +39,7 @@ pub use self::{
     },
     paths::{Named, climbs, levels_climbed, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
     purposes::{Purpose, has_left},
+    sight::{Blindness, can_trace, has_a_private_pid_namespace, prove_sight},
     transfers::{Mapping, Transfer, parse_mapping, read_shared_mappings},
 };
 use crate::fuse::readers::spawn_blocking;
@@ -313,8 +315,7 @@ pub async fn rights_asked_about(pid: u32) -> Option<u16> {
     (stack.is_in_any(&["access", "chdir"]) && !is_for_something_else).then_some(wanted)
 }
 
-/// False if a first look shows that it waits in no such call. Any thread may take that look at one that waits for attributes,
-/// if the mount [can see every check](can_see_every_check).
+/// False if a first look shows that it waits in no such call. Any thread may take that look at one that waits for attributes.
 pub fn may_ask_about_rights(pid: u32) -> bool {
     let may_ask = |line: String| {
         line.starts_with("running") || SystemCall::parse(&line).ok().and_then(rights_wanted_by).is_some()
@@ -412,12 +413,11 @@ impl CallMark {
 }
 
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.
-/// It is unknown if the mount [cannot see](can_see_stacks).
 pub async fn waits_in(pid: u32, function: &str) -> Known<bool> {
     Ok(stack(pid).await.ok_or(Unknown::Hidden)?.0.contains(function))
 }
 
-/// The same for a thread that waits for a directory's attributes, on a mount that [can see every check](can_see_every_check).
+/// The same for a thread that waits for a directory's attributes.
 /// A look at that one never blocks, so it needs no other thread unless it has yet to go to sleep.
 pub async fn checker_waits_in(pid: u32, function: &str) -> Known<bool> {
     let stack = read(pid, "stack")?;
@@ -466,7 +466,7 @@ impl Stack {
         self.0.contains("rename") && !self.is_in_any(&["link_path_walk", "path_parentat"])
     }
 
-    /// If its look-up finds such a thing, and the kernel checks permissions. `call` is the one in which it waits.
+    /// If its look-up finds such a thing. `call` is the one in which it waits.
     pub fn asks_for_attributes_next(&self, is_directory: bool, call: &str) -> bool {
         self.is_in_any(&["link_path_walk", "faccessat"])
             || is_directory && self.0.contains("chdir")
@@ -488,7 +488,7 @@ impl Stack {
 
 /// None if it is unknown.
 pub async fn stack(pid: u32) -> Option<Stack> {
-    if pid == UNSEEN || !can_see_stacks() {
+    if pid == UNSEEN || !can_trace() {
         return None;
     }
     for _ in 0..LOOKS_FOR_SLEEP {
@@ -514,22 +514,6 @@ pub async fn waiting_in(function: &'static str, among: Option<Vec<u32>>) -> Vec<
         threads
     };
     spawn_blocking(look).await.unwrap_or_default()
-}
-
-/// It takes privileges, and a kernel that can trace stacks and name their functions.
-pub fn can_see_stacks() -> bool {
-    const CAP_SYS_PTRACE: u64 = 1 << 19;
-    static CAN: LazyLock<bool> = LazyLock::new(|| {
-        let own = |file| fs::read_to_string(format!("/proc/thread-self/{file}")).unwrap_or_default();
-        let capabilities = u64::from_str_radix(field(&own("status"), "CapEff:"), 16).unwrap_or(0);
-        capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
-    });
-    *CAN
-}
-
-/// Before Linux 5.7, a look at a thread waits for the whole of its `execve`, and so for the checks in that.
-pub fn can_see_every_check() -> bool {
-    can_see_stacks() && crate::kernel_cache::release::is_at_least([5, 7])
 }
 
 /// The kernel answers such a call by itself.

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, BufRead, Read},
+    io::{self, Read},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -181,13 +181,7 @@ pub fn processes() -> io::Result<Vec<PathBuf>> {
 
 /// Of the process that has this directory in `/proc`.
 pub fn namespace_of(process: &Path) -> io::Result<Option<PathBuf>> {
-    if crate::callers::can_see_stacks() || !rustix::process::geteuid().is_root() {
-        return unless_gone(fs::read_link(process.join("ns/mnt")));
-    }
-    // That link needs the right to trace. But anybody may read the table, and no mount is in two namespaces.
-    let first_word = |table| io::BufReader::new(table).split(b' ').next().transpose();
-    let first_id = unless_gone(fs::File::open(process.join("mountinfo")).and_then(first_word))?.flatten();
-    Ok(first_id.map(|id| unescape(&id)))
+    unless_gone(fs::read_link(process.join("ns/mnt")))
 }
 
 /// None for a process that has gone, or that this mount may never look at.

@@ -54,7 +54,7 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Also gives the text of the call. The mount must be able to [see every check](super::can_see_every_check).
+    /// Also gives the text of the call.
     pub async fn of(pid: u32) -> (Purpose, Option<String>) {
         let call = match line_if_asleep(pid) {
             None => waiting_call(pid).await,

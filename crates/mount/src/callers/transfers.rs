@@ -173,7 +173,7 @@ fn sleeping_call(pid: u32) -> Known<SystemCall> {
         thread::sleep(Duration::from_micros(u64::from(look) * 20));
         let line = read(pid, "syscall")?;
         if !line.starts_with("running") {
-            return SystemCall::parse(&line);
+            return SystemCall::of_a_caller(&line);
         }
     }
     Err(Unknown::Hidden)

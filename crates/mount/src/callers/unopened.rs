@@ -122,8 +122,7 @@ impl Shared {
 
     /// All but those of which `/proc` shows in time that they are not.
     async fn those_that_may_be_held(&self, mut files: Vec<Ino>, patience: Duration) -> Vec<Ino> {
-        // Only a mount whose kernel checks permissions lets other users in.
-        if files.is_empty() || self.kernel_checks_permissions && !callers::can_see_stacks() {
+        if files.is_empty() {
             return files;
         }
         let device = self.kernel.device().to_owned();

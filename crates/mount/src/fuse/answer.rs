@@ -245,7 +245,7 @@ impl Answer<StatFs> for ReplyStatfs {
 }
 
 pub fn remember(mount: &Shared, found: Found) -> FileAttr {
-    let core = mount.core_to_keep(found.core.clone());
+    let core = found.core.clone();
     let (id, counts) = mount.kernel.remember(found);
     convert::file_attr(id, &core, &counts)
 }

@@ -100,8 +100,6 @@ const WRITE_BACK_FROM: &str = "write-back-from-";
 const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::DSYNC);
 /// Before a file's number, if the kernel is to take no attributes from its look-up.
 pub(crate) const UNHEEDED: &str = "+";
-/// After the secret name.
-const PROBE: &str = ".probe";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
 const READINGS_OF_MANY_LOCKS: usize = 5;
 /// Far below the longest name.
@@ -136,8 +134,6 @@ type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<String>>>>;
 pub enum HelperLookup {
     Directory,
     File(INodeNo),
-    /// A name that is nowhere. See [`unseen`](crate::kernel_cache::names::unseen).
-    Probe,
 }
 
 impl Kernel {
@@ -181,9 +177,6 @@ impl Kernel {
             _ if uid != self.helper.uid => None,
             _ if dir != DIRECTORY && name == self.helper.directory_name.as_bytes() => {
                 Some(HelperLookup::Directory)
-            }
-            _ if name.strip_suffix(PROBE.as_bytes()) == Some(self.helper.directory_name.as_bytes()) => {
-                Some(HelperLookup::Probe)
             }
             DIRECTORY => Some(HelperLookup::File(INodeNo(str::from_utf8(name).ok()?.parse().ok()?))),
             _ => None,
@@ -329,11 +322,6 @@ impl Helper {
     /// The same to a name in its own directory.
     pub fn walk_to_own(&self, name: &[u8]) -> impl Future<Output = io::Result<()>> + use<> {
         self.walk(Path::new(&self.directory_name).join(std::ffi::OsStr::from_bytes(name)))
-    }
-
-    /// The same for a look-up that needs this directory's lock.
-    pub fn probe(&self, dir: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
-        self.walk(dir.join(format!("{}{PROBE}", self.directory_name)))
     }
 
     /// Starts it, unless it is running.

@@ -9,7 +9,7 @@
 //! | A running program's rights | Another user's code that runs with them | [`programs`] |
 //! | A size from before a failed write | A truncation that nobody asked for | [`truncations`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
-//! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`], [`unseen`] and [`stand_ins`] |
+//! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
 //! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
 //! | An access control list | `fgetxattr` shows the old one | [`acls`] |
 //! | An entry, while it is renamed | ENOENT from `getcwd`, or an open file that seems deleted | [`departures`] |
@@ -69,8 +69,6 @@ pub struct Kernel {
     file_entries: FileEntries,
     last_lookups: LastLookups,
     stand_ins: StandIns,
-    /// Shared by the [probes](unseen) that are under way.
-    probes: Arc<tokio::sync::RwLock<()>>,
     departures: Departures,
     last_occupants: LastOccupants,
     told_stale: ToldStale,
@@ -111,8 +109,7 @@ pub struct Found {
 pub enum Node {
     /// The one that every caller shares.
     Shared,
-    /// A new one with the same attributes. The kernel connects pipes and sockets by inode, so this reaches nobody.
-    /// For a directory, it is the stand-in.
+    /// A new one with the same attributes. It is a directory's stand-in.
     Private,
     /// One for this name in a sealed tree, whose attributes no change through the file's other names can reach.
     Sealed,
@@ -141,7 +138,6 @@ impl Kernel {
             last_lookups: LastLookups::new(),
             waited_in_vain_at: Mutex::default(),
             stand_ins: StandIns::default(),
-            probes: Arc::default(),
             departures: Departures::default(),
             last_occupants: LastOccupants::default(),
             told_stale: ToldStale::default(),

@@ -64,16 +64,15 @@ impl Call {
         if caller.may(by_mode & (READ | WRITE | EXECUTE), core).is_ok() {
             return Ok(());
         }
-        let is_only_a_stat = callers::can_see_every_check()
-            && callers::stack(self.pid).await.is_some_and(|stack| !stack.is_in_any(&[CHECK]));
+        let is_only_a_stat = callers::stack(self.pid).await.is_some_and(|stack| !stack.is_in_any(&[CHECK]));
         if is_only_a_stat { Ok(()) } else { Err(Errno::Denied) }
     }
 }
 
 impl Shared {
-    /// Whether the kernel checks permissions for this inode, and knows nothing of a list that it may have.
+    /// Whether the kernel knows nothing of a list that this inode may have.
     pub fn hides_acl_from_kernel(&self, core: &Core) -> bool {
-        self.kernel_checks_permissions && !self.kernel_checks_acls && !core.acls.is_empty()
+        !self.kernel_checks_acls && !core.acls.is_empty()
     }
 }
 

@@ -10,18 +10,17 @@ use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
     Attr, Core, Errno, Handle, Ino, Kind, Name,
-    access::WRITE,
     acl::Which,
     attr::{SET_GID, SET_UID},
-    ops::{SetAttr, SetTime, XattrMode},
+    ops::{SetAttr, XattrMode},
 };
 
 use super::{OpenFile, checks::CHECK, open_files::Group};
 use crate::{
-    callers::{self, SystemCall, UNSEEN},
+    callers,
     quotas::QUOTAS,
     sealed::control,
-    serve::{Call, Result, Shared},
+    serve::{Call, Result},
 };
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
@@ -61,9 +60,6 @@ impl Call {
                 showing.await;
             }
         }
-        if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core.clone()) != attr.core) {
-            kernel.drop_pending_answers(id);
-        }
         match found {
             Ok(attr) if for_opening => Ok(kernel.answer_size(id, attr)),
             Ok(attr) => Ok(kernel.answer_stat(id, self.pid, attr)),
@@ -75,7 +71,7 @@ impl Call {
     async fn show_size(&self, id: INodeNo, core: &Core) {
         let showing = async {
             // The helper's touch brings the owner and mode that the discarded answer had.
-            if self.pages(id).show(self.pid, core.size).await && self.mount.kernel_checks_permissions {
+            if self.pages(id).show(self.pid, core.size).await {
                 // A seek needs no permission, and holds the lock for which that touch waits.
                 let seeks = async {
                     tokio::time::sleep(PATIENCE_WITH_A_CHECK).await;
@@ -111,9 +107,9 @@ impl Call {
 
     pub async fn setattr(mut self, id: INodeNo, set: SetAttr) -> Result<Attr> {
         // A program can itself make the look that marks a truncation as a caller's, and then write.
-        if let Some(size) = set.size.filter(|_| set.opened && self.pid != UNSEEN)
+        if let Some(size) = set.size.filter(|_| set.opened)
             && self.mount.kernel.possible_sizes(id).contains(&size)
-            && !self.asks_for_truncation(id, size).await
+            && callers::truncates_to(self.pid, size).await != Ok(true)
         {
             return self.refuse_truncation(id, size).await;
         }
@@ -151,52 +147,18 @@ impl Call {
         } else if is_file {
             attr.core.anticipate_size(pages.size_to_set(self.pid, attr.core.size).await);
         }
-        let attr = kernel.answer_setattr(id, attr);
-        Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
-    }
-
-    /// For a truncation by descriptor, to a size that the kernel may have, by a thread that has looked for capabilities.
-    async fn asks_for_truncation(&self, id: INodeNo, size: u64) -> bool {
-        let asks = callers::truncates_to(self.pid, size).await;
-        asks.unwrap_or_else(|_| !self.mount.kernel.may_have_had_since_look(id, size))
-    }
-
-    /// Such a truncation takes no byte, whoever wants it. But it moves the times, and a killed job's late writes go beneath it.
-    async fn truncate_if_that_long(&self, file: Handle, size: u64) -> Result<()> {
-        let Shared { client, files, .. } = &*self.mount;
-        if files.commit(file.ino).await.is_err() {
-            return Ok(());
-        }
-        let core = client.core(&self.caller, file).await?;
-        if core.size != size {
-            return Ok(());
-        }
-        let (size, mtime, if_version) = (Some(size), Some(SetTime::Now), Some(core.version));
-        let set = SetAttr { size, mtime, if_version, opened: true, ..SetAttr::default() };
-        match client.setattr(&self.caller, file, set).await.map_err(Errno::from) {
-            Ok(_) | Err(Errno::Again) => Ok(()),
-            Err(errno) => Err(errno),
-        }
-    }
-
-    /// Whether `/proc` could not tell this caller's truncation from the kernel's own.
-    async fn may_hide_a_truncation(&self) -> bool {
-        self.pid == UNSEEN || !(callers::can_see_stacks() || SystemCall::of_writer(self.pid).await.is_ok())
+        Ok(kernel.answer_setattr(id, attr))
     }
 
     fn own_writable_openings(&self, file: Ino) -> Vec<Arc<OpenFile>> {
         self.caller.job().map_or_else(Vec::new, |job| self.mount.open_files.all_in(Group::Writers(file, job)))
     }
 
-    /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, or had it
-    /// when an unseen caller looked, a caller has what it asked for: whatever else is there was written afterwards.
+    /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, a caller has what it
+    /// asked for.
     pub async fn refuse_truncation(self, id: INodeNo, size: u64) -> Result<Attr> {
-        let may_be_callers = self.mount.kernel.size_at_unseen_look(id) == Some(size);
-        if may_be_callers {
-            self.truncate_if_that_long(self.handle(id)?, size).await?;
-        }
         let attr = self.mount.files.getattr(&self.caller, self.handle(id)?).await?;
-        if attr.core.size == size || may_be_callers {
+        if attr.core.size == size {
             let pages = self.pages(id);
             pages.answer_truncation(pages.begin_truncation(self.pid), self.pid, attr.core.size).await;
             Ok(self.mount.kernel.answer_setattr(id, attr))
@@ -206,20 +168,10 @@ impl Call {
         }
     }
 
-    pub async fn access(self, id: INodeNo, wanted: u16) -> Result<()> {
-        if let Some(node) = self.mount.kernel.sealed(id) {
-            return self.access_sealed(&node, wanted);
-        }
-        let (client, handle) = (&self.mount.client, self.handle(id)?);
-        let core = client.core(&self.caller, handle).await?;
-        client.may(&self.caller, wanted, &core)?;
-        if wanted & WRITE == 0 { Ok(()) } else { self.check_not_sealed(handle, &core).await }
-    }
-
     pub async fn statfs(self, id: INodeNo) -> Result<StatFs> {
         // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
         tokio::task::yield_now().await;
-        self.allow_layer().await?;
+        self.note_possible_layer().await;
         if let Some(loans) = &self.mount.loans {
             loans.note_statfs(self.pid).await;
         }
@@ -249,12 +201,6 @@ impl Call {
         let (handle, name) = (self.handle(id)?, supported(&name)?);
         if self.is_sealed_without_xattrs(id) {
             return Err(Errno::NoAttribute);
-        }
-        if (&**name, room) == (CAPABILITIES, 0)
-            && self.mount.files.is_open(handle.ino)
-            && self.may_hide_a_truncation().await
-        {
-            self.pages(id).answer_unseen_look().await?;
         }
         match self.mount.files.getxattr(&self.caller, handle, name).await {
             Err(errno) if self.is_purged_without_xattrs(id, errno) => Err(Errno::NoAttribute),
@@ -317,15 +263,6 @@ impl Call {
             Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
             changed => changed,
         }
-    }
-}
-
-impl Shared {
-    /// For attributes that the kernel keeps and does not show. It takes the set-gid bit from a new program by what it last
-    /// heard of the directory, which is old unless it checks permissions. So it must know of no set-gid directory.
-    pub fn core_to_keep(&self, core: Core) -> Core {
-        let is_hidden = core.kind == Kind::Directory && !self.kernel_checks_permissions;
-        if is_hidden { Core { mode: core.mode & !SET_GID, ..core } } else { core }
     }
 }
 

@@ -1,6 +1,6 @@
-//! A directory's attributes, on a mount whose kernel checks permissions.
+//! A directory's attributes.
 //!
-//! It asks for them at each step of a path, in the same words as for a `stat`. A `stat` needs the counts and times,
+//! The kernel asks for them at each step of a path, in the same words as for a `stat`. A `stat` needs the counts and times,
 //! which only the directory's own rank has. A check needs only what other ranks keep shadows of, and must not wait for
 //! rank 0. Nothing tells the two apart but the thread's stack in the kernel, so that is read if
 //! the rank is slow, or if the directory changes so often that each step would be a request.
@@ -73,7 +73,7 @@ impl Call {
     ) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
         kernel.check_not_misled(pid, id).await?;
-        let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
+        let Some(known) = kernel.directory(id) else {
             let attr = self.clone().getattr(id, file.is_some()).await?;
             if let Some(open) = file.and_then(|file| self.mount.open_files.get(file).ok()) {
                 // A read through the cache that begins beyond this size would find the end, and never reach us.
@@ -88,8 +88,7 @@ impl Call {
             }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
-            if self.mount.kernel_checks_permissions
-                && kernel.has_new_permissions(id)
+            if kernel.has_new_permissions(id)
                 && self.mount.files.is_open(attr.handle.ino)
                 && callers::waits_in(pid, CHECK).await == Ok(true)
             {
@@ -120,9 +119,8 @@ impl Call {
 
     /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.
     pub async fn check_squashed(&self, core: &Core) -> Result<()> {
-        let Shared { client, kernel_checks_permissions, .. } = &*self.mount;
-        if *kernel_checks_permissions
-            && self.caller.is_root()
+        let client = &self.mount.client;
+        if self.caller.is_root()
             && self.mount.is_root_squashed
             && let Some(wanted) = callers::rights_asked_about(self.pid).await
             && client.may(&self.caller, wanted, core) == Err(Errno::Denied)

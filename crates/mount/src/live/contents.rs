@@ -182,7 +182,6 @@ impl Call {
         }
         // All openings of a file must share its pages, so the kernel is to look for the inode that has them.
         if self.mount.kernel.id(self.handle(id)?.ino) != id {
-            self.mount.kernel.until_probes_end().await;
             return Err(Errno::Stale);
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;

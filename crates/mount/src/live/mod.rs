@@ -1,4 +1,4 @@
-//! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
+//! The operations. The rank checks permissions, except for `open`, which never reaches it.
 
 mod acls;
 mod atimes;

@@ -25,7 +25,7 @@ use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, seal::Seal};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    callers::{self, Stack, UNSEEN, mount_points::Point},
+    callers::{self, Stack, mount_points::Point},
     fuse::{
         readers::spawn_blocking,
         table::{self, Mounted},
@@ -68,10 +68,6 @@ impl Call {
         if let Some(id) = doubtful {
             kernel.note_doubtful_look_up(self.pid).await;
             if revalidates || stack.is_none() {
-                // No check will follow, to show that the entry is this directory's.
-                if !self.mount.kernel_checks_permissions {
-                    kernel.confirm_place(id);
-                }
                 return Node::Shared;
             }
             // The kernel has no entry here, so it could not take the locks.
@@ -111,7 +107,7 @@ impl Call {
         let kernel = &self.mount.kernel;
         let Some(id) = kernel.directory_by_alias(self.pid, (dir, name)) else { return Ok(None) };
         let attr = kernel.directory(id).ok_or(Errno::NotFound)?;
-        if callers::stack(self.pid).await.map_or(!callers::can_see_stacks(), |stack| stack.revalidates()) {
+        if callers::stack(self.pid).await.is_some_and(|stack| stack.revalidates()) {
             kernel.confirm_place(id);
         }
         if kernel.is_the_helper(self.pid) {
@@ -145,18 +141,11 @@ impl Call {
 
     /// For the check of a directory at which a walk may begin. It fails if the walk would climb to a parent that is no more.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) -> Result<()> {
-        // A rename checks the directory that it has looked up under its locks, and its loser finds that moved.
-        if self.pid == UNSEEN
-            || !callers::can_see_stacks() && self.mount.kernel.was_just_given(self.pid, start)
-        {
-            return Ok(());
-        }
         let call = self.clone();
         let mut following = Box::pin(async move {
             let (id, position, level) = call.first_that_has_left(start).await?;
-            // Any other check may be under a lock that the helper needs. With no stack to tell, the limit below ends that wait.
-            let may_walk =
-                callers::stack(call.pid).await.map_or(!callers::can_see_stacks(), |stack| stack.walks());
+            // Any other check may be under a lock that the helper needs.
+            let may_walk = callers::stack(call.pid).await.is_some_and(|stack| stack.walks());
             if !may_walk || call.mount.kernel.is_the_helper(call.pid) {
                 return None;
             }
@@ -169,7 +158,7 @@ impl Call {
         let refusal = match timeout(PATIENCE, &mut following).await {
             Ok(refusal) => refusal,
             // The old tree would lead it to another file. Any other path leads to the same by both.
-            Err(_) if callers::can_see_stacks() && callers::climbs(self.pid).await => following.await,
+            Err(_) if callers::climbs(self.pid).await => following.await,
             Err(_) => {
                 let kernel = self.mount.kernel.clone();
                 kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
@@ -267,8 +256,7 @@ impl Call {
                 return OldName::Interrupt;
             }
         }
-        let asks_again = self.mount.kernel_checks_permissions
-            && (is_empty || kernel.has_a_second_walk(self.pid).await)
+        let asks_again = (is_empty || kernel.has_a_second_walk(self.pid).await)
             && self.asks_for_attributes_next(stack.as_ref(), true).await;
         if !asks_again {
             return OldName::Interrupt;
@@ -281,10 +269,7 @@ impl Call {
     /// For a look-up that has found nothing, and could not be misled. Says whether it must be interrupted, because a
     /// directory with mounts inside has just left that name.
     pub async fn would_detach_mounts(&self, dir: INodeNo, name: &Name) -> bool {
-        let Shared { kernel, mount_points, kernel_checks_permissions, .. } = &*self.mount;
-        if !kernel_checks_permissions {
-            return false;
-        }
+        let Shared { kernel, mount_points, .. } = &*self.mount;
         let Some((Found { node: Node::Departed(id), core, .. }, _)) = self.asks_again_about(dir, name).await
         else {
             return false;
@@ -306,8 +291,7 @@ impl Call {
 
     /// Has the helper bring back the entry that the thread's last look-up may have dropped at its new name.
     pub fn restore_what_it_dropped(&self, place: Place) {
-        let dropped = self.mount.kernel.take_dropped(self.pid, place);
-        let Some(id) = dropped.filter(|_| self.pid != UNSEEN) else { return };
+        let Some(id) = self.mount.kernel.take_dropped(self.pid, place) else { return };
         let mount = self.mount.clone();
         tokio::spawn(async move {
             let (kernel, position) = (&mount.kernel, mount.kernel.position(id)?);
@@ -322,7 +306,7 @@ impl Call {
         });
     }
 
-    /// After its look-up, if the kernel checks permissions. Only such a call can be misled and then put right.
+    /// After its look-up. Only such a call can be misled and then put right.
     pub(super) async fn asks_for_attributes_next(&self, stack: Option<&Stack>, is_directory: bool) -> bool {
         // The kernel refuses these for the kind alone.
         let unfit =

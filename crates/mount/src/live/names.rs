@@ -4,7 +4,6 @@ use std::{fs, time::Instant};
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use rankfs_client::file::Access;
 use rankfs_proto::{
     Core, Entry, Errno, Handle, Kind, Name,
     access::{READ, WRITE},
@@ -14,7 +13,7 @@ use rankfs_proto::{
 
 use super::OpenFile;
 use crate::{
-    callers::{self, Stack, UNSEEN, groups::Groups},
+    callers::{self, Stack, groups::Groups},
     kernel_cache::{Found, HelperLookup, Node, Place},
     serve::{Call, Result, Shared},
 };
@@ -35,21 +34,15 @@ impl Call {
         }
         let mut entry = step.as_ref().map(|step| step.entry).map_err(|&errno| self.gone_if_stale(errno));
         let moved_from = match entry {
-            Ok(entry) => self.moved_from((dir, &name), entry, asked_at).await,
+            Ok(entry) => self.moved_from((dir, &name), entry).await,
             Err(_) => None,
         };
         // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
         if moved_from.is_some() && callers::renames_without_replacing(self.pid).await == Ok(true) {
-            // This may also be the old name, if the last look-up was for an earlier call. A kernel that checks
-            // permissions has asked for attributes since. Any other must walk again, so that both are for this call.
-            if !self.mount.kernel_checks_permissions && kernel.doubts_once(self.pid, (dir, &name)) {
-                return Err(Errno::Stale);
-            }
             entry = Err(Errno::NotFound);
         }
         let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, moved_from);
         if node == Err(Errno::NotFound)
-            && self.mount.kernel_checks_permissions
             && let Some(found) = self.departed_from(dir, &name).await
         {
             kernel.note_misled(self.pid, &found, callers::waiting_call(self.pid).await);
@@ -57,8 +50,7 @@ impl Call {
         }
         let mut node = node?;
         let (handle, mut core) = step.map(|step| (step.entry.handle, step.core))?;
-        if self.mount.kernel_checks_permissions
-            && self.mount.files.is_open(handle.ino)
+        if self.mount.files.is_open(handle.ino)
             && kernel.renew_permissions(kernel.id(handle.ino), &core).await
         {
             // The kernel takes the size from this answer too, and it may have waited.
@@ -67,9 +59,6 @@ impl Call {
         match core.kind {
             Kind::File => {
                 core = self.mount.files.core_with_own_writes(handle.ino, core);
-            }
-            Kind::Fifo | Kind::Socket if node == Node::Shared => {
-                node = self.clone().pipe_or_socket(&core).await?
             }
             Kind::Directory => {
                 kernel.note_arrival(&(dir, name.clone()), asked_at);
@@ -110,14 +99,10 @@ impl Call {
     }
 
     /// The directory in which the kernel has just found this inode, if that may have been for the same rename.
-    async fn moved_from(&self, place: Place<'_>, found: Entry, asked_at: Instant) -> Option<INodeNo> {
+    async fn moved_from(&self, place: Place<'_>, found: Entry) -> Option<INodeNo> {
         let kernel = &self.mount.kernel;
         if Breach::KernelAnswersRenames.planted() {
             return None;
-        }
-        if self.pid == UNSEEN {
-            let has_a_way = || self.mount.is_way_to(place.0);
-            return kernel.may_end_a_rename(place, found, asked_at, has_a_way).await.then_some(place.0);
         }
         let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
         if self.are_links([(from, &old), place]).await {
@@ -160,10 +145,6 @@ impl Call {
             HelperLookup::Directory => {
                 (self.handle(dir)?, Core::new(Kind::Directory, 0o755), Node::HelperDirectory)
             }
-            HelperLookup::Probe => {
-                self.mount.kernel.note_no_rename_into(dir);
-                return Err(Errno::NotFound);
-            }
             HelperLookup::File(id) if self.mount.kernel.is_look_up_in_vain(self.pid, id) => {
                 return Err(Errno::NotFound);
             }
@@ -175,30 +156,6 @@ impl Call {
             }
         };
         Ok(Found { dir, name, handle, core, counts: None, node })
-    }
-
-    /// The kernel opens pipes and connects to sockets without asking, so their look-up is the only chance to refuse.
-    /// A caller with no right to one gets an inode of its own, which reaches nobody.
-    async fn pipe_or_socket(mut self, core: &Core) -> Result<Node> {
-        if self.mount.kernel_checks_permissions
-            || self.mount.client.may(&self.caller, READ | WRITE, core).is_ok()
-        {
-            return Ok(Node::Shared);
-        }
-        self.learn_groups();
-        let may = |wanted| self.mount.client.may(&self.caller, wanted, core);
-        const EXCLUSIVE: i32 = libc::O_CREAT | libc::O_EXCL;
-        let opens =
-            |flags: &i32| flags & (libc::O_PATH | libc::O_DIRECTORY) == 0 && flags & EXCLUSIVE != EXCLUSIVE;
-        // This only gives an honest `open` its proper error.
-        if core.kind == Kind::Fifo
-            && may(READ | WRITE).is_err()
-            && let Some(flags) = callers::open_flags(self.pid).await.filter(opens)
-        {
-            may(Access::from_flags(flags).wanted())?;
-        }
-        let has_a_right = may(WRITE).is_ok() || (core.kind == Kind::Fifo && may(READ).is_ok());
-        Ok(if has_a_right { Node::Shared } else { Node::Private })
     }
 
     pub async fn make(mut self, dir: INodeNo, name: Name, node: NewNode, umask: u16) -> Result<Found> {

@@ -42,8 +42,7 @@ impl Call {
     /// For the check of any directory.
     pub(super) async fn rehearse_if_renaming(&self) {
         let mount = &self.mount;
-        if callers::can_see_stacks()
-            && mount.client.knows_of_an_outage()
+        if mount.client.knows_of_an_outage()
             && !mount.rehearsals.has(self.pid)
             && Box::pin(self.clone().rehearse()).await.is_some()
         {

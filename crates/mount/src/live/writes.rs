@@ -16,7 +16,7 @@ use rankfs_proto::Errno;
 
 use super::{OpenFile, contents::How};
 use crate::{
-    callers::{self, SystemCall, Transfer, UNSEEN, Unknown},
+    callers::{self, SystemCall, Transfer, Unknown},
     kernel_cache::Placement,
     serve::{Call, Result},
 };
@@ -63,10 +63,7 @@ impl Call {
         how: How,
         data: Bytes,
     ) -> Result<()> {
-        // A write round the cache makes no look, so it must not use up that of another thread with the same number.
-        if !open.pages.is_direct || self.pid != UNSEEN {
-            self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
-        }
+        self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         let taking = self.take_part(open, offset, how, data.clone());
         let pages = self.pages(open.id);
         let write_backs = pages.ended_write_backs();
@@ -200,7 +197,7 @@ impl Call {
         if call.is_err() && callers::waits_in(pid, " vfs_write+").await == Ok(true) {
             return true;
         }
-        pid != UNSEEN && callers::aside(move || callers::writes_for_the_kernel(pid)).await == Ok(true)
+        callers::aside(move || callers::writes_for_the_kernel(pid)).await == Ok(true)
     }
 
     /// Whether a [refused](Self::write_over_nothing) write should give EINTR, after which most programs repeat it by themselves.

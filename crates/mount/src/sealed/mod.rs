@@ -1,9 +1,9 @@
 //! Sealed trees. Stock FUSE cannot take back what the kernel has cached, but here it never has to, so the kernel
 //! keeps [`names`], absent names, attributes, [`listings`], link targets and the pages of [`files`] for good.
 //!
-//! The kernel checks no permission for a name that it has cached, unless the mount has `default_permissions`. So it
-//! may keep only the names in directories that everyone may search, and it still asks at each `open` and `opendir`.
-//! With that option it keeps no attributes, unless the mount is read-only, or `access` would allow writing.
+//! The mount is not asked about a name that the kernel has cached. So the kernel may keep only the names in directories that
+//! everyone may search, and it still asks at each `open` and `opendir`. It keeps no attributes, unless the mount is read-only,
+//! or `access` would allow writing.
 //! On a tree's own mount it checks everything itself, and only tells of each file that it opens.
 //!
 //! [`trees`] keeps a removed tree alive while the kernel has it. [`control`] lets its owner seal and remove one.

@@ -128,7 +128,7 @@ impl Call {
                 let token = self.mount.client.token(attr.handle.ino);
                 Ok(Lookup::Sealed(dir, name, SealedNode::new(parent.tree.clone(), attr, role, token)))
             }
-            // These stay ordinary. The look-up of a pipe or a socket is its only check of permission.
+            // These stay ordinary.
             Ok(_) => {
                 parent.tree.note_loose_name(dir, &name);
                 self.lookup(dir, name).await.map(Lookup::Ordinary)
@@ -147,12 +147,6 @@ impl Call {
         if let Some(token) = node.token {
             self.mount.client.learn_token(token);
         }
-    }
-
-    /// As for an immutable file on a local disk, nobody has the right to write.
-    pub fn access_sealed(&self, node: &SealedNode, wanted: u16) -> Result<()> {
-        self.mount.client.may(&self.caller, wanted, &node.attr.core)?;
-        if wanted & WRITE == 0 { Ok(()) } else { Err(Errno::NotPermitted) }
     }
 
     pub async fn getattr_sealed(self, node: Arc<SealedNode>, for_opening: bool) -> Result<Arc<SealedNode>> {

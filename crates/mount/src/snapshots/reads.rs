@@ -8,7 +8,7 @@ use fuser::{
     Whence,
 };
 use rankfs_client::file::{Access, CAPABILITIES, Directory, File};
-use rankfs_proto::{Errno, Kind, Name, access::WRITE, acl::Which};
+use rankfs_proto::{Errno, Kind, Name, acl::Which};
 
 use super::{
     clients::Reader,
@@ -37,7 +37,7 @@ impl Call {
         Ok((self.mount.past.clients.of(inode.snapshot).await?, inode))
     }
 
-    /// A kernel that checks permissions answers `access` by the mode alone. So it keeps none, and is refused them for that.
+    /// The kernel answers `access` by the mode alone. So it keeps none, and is refused them for that.
     pub async fn past_attributes(self, id: INodeNo) -> Result<FileAttr> {
         let node = self.mount.past.node(id)?;
         let core = node.core();
@@ -45,13 +45,6 @@ impl Call {
             return Err(Errno::ReadOnly);
         }
         Ok(node.attributes(self.mount.past.number_of(&node)))
-    }
-
-    pub async fn past_access(self, id: INodeNo, wanted: u16) -> Result<()> {
-        if wanted & WRITE != 0 {
-            return Err(Errno::ReadOnly);
-        }
-        self.mount.client.may(&self.caller, wanted, &self.mount.past.node(id)?.core())
     }
 
     pub async fn past_readlink(self, id: INodeNo) -> Result<Bytes> {

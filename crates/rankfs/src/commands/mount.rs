@@ -47,12 +47,10 @@ pub struct Args {
     foreground: bool,
     /// As for mount(8): ro, noatime, nodiratime, noexec, suid and sync. Also:
     ///   [no]allow_other          Let every user in. Root's mounts do by default
-    ///   [no]default_permissions  Have the kernel check permissions too. A mount that lets
-    ///                            other users in must have it
-    ///   dev                      Allow devices. It turns default_permissions on
+    ///   dev                      Allow devices
     ///   noacl                    A little faster, if nobody uses access control lists
     ///   async                    Stay fast even where syncfs and umount would then save nothing,
-    ///                            as on an ordinary user's mount
+    ///                            as in a container without loop devices
     ///   mmap                     Allow writable shared mappings on such a mount, though only
     ///                            msync and fsync save their stores there, and syncfs does not
     ///   root=DIRECTORY           Show only this directory

@@ -3,7 +3,7 @@
 //! Before the kernel uses a name that it has cached, it asks for it again. If the name has gone, it drops its entry,
 //! even if a rename has meanwhile given that entry the new name. Then `getcwd` fails inside the directory, and whatever
 //! is mounted there is detached. A file seems deleted in `/proc`. So such a look-up is told that the name is still good. Its caller learns the truth
-//! from the next request, in which a kernel that checks permissions asks for the attributes. A call that makes no such
+//! from the next request, in which the kernel asks for the attributes. A call that makes no such
 //! request must hear the truth at once, and the helper then brings a directory's entry back.
 
 use std::time::{Duration, Instant};

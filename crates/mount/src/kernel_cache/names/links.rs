@@ -15,7 +15,7 @@ use fuser::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Entry, Errno, Ino, Kind};
 
 use crate::{
-    callers::{self, UNSEEN},
+    callers,
     kernel_cache::{Kernel, Place},
 };
 
@@ -115,9 +115,7 @@ impl Removal<'_> {
 
     /// The request must now be refused with ESTALE.
     pub fn repeat_with_stand_in(self) {
-        if self.pid != UNSEEN {
-            self.kernel.stand_ins.expect(self.pid, self.place);
-        }
+        self.kernel.stand_ins.expect(self.pid, self.place);
     }
 
     pub async fn run<T>(&self, change: impl Future<Output = Result<T, Errno>>) -> Result<T, Errno> {
@@ -166,11 +164,10 @@ struct Uncounted {
 impl Links {
     /// A thread that asks anything else has finished its unlink or its write.
     pub fn note_request(&mut self, pid: u32) {
-        if let Some((_, by)) = self.last_write.as_mut().filter(|(writer, _)| *writer == pid && pid != UNSEEN)
-        {
+        if let Some((_, by)) = self.last_write.as_mut().filter(|(writer, _)| *writer == pid) {
             *by = Instant::now().min(*by);
         }
-        self.uncounted.take_if(|unlink| unlink.pid == pid && pid != UNSEEN);
+        self.uncounted.take_if(|unlink| unlink.pid == pid);
     }
 
     /// For a request that the kernel makes under the file's lock.
@@ -203,7 +200,7 @@ impl Links {
     /// Whether the count may be 1 in spite of this thread's look-up.
     fn may_be_one(&self, pid: u32, asked_at: Option<Instant>) -> bool {
         let by_another = match self.latest {
-            Some((other, at)) if other != pid || pid == UNSEEN => Some(at),
+            Some((other, at)) if other != pid => Some(at),
             _ => self.latest_of_the_others,
         };
         let is_write_late = self.last_write.is_some_and(|(writer, by)| writer != pid && Some(by) >= asked_at);
@@ -230,8 +227,6 @@ mod tests {
             links.uncounted.is_none()
         };
         assert!(is_counted(7, 7) && !is_counted(7, 8));
-        // The kernel gives every thread of another namespace the same number.
-        assert!(!is_counted(UNSEEN, UNSEEN));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::stale::NEXT_REQUEST_WITHIN;
 use crate::{
-    callers::{self, UNSEEN},
+    callers,
     kernel_cache::{Found, Kernel, Node, Place},
 };
 
@@ -40,8 +40,6 @@ struct LastLookup {
     since: Since,
     /// The node ids that the thread was given at its last two names, the later first.
     given: [Option<((INodeNo, Name), INodeNo)>; 2],
-    /// Where the thread was last [made to walk again](Kernel::doubts_once), and when.
-    doubted: Option<((INodeNo, Name), Instant)>,
 }
 
 /// The old name of a rename, what it held, and when that was asked.
@@ -94,29 +92,20 @@ impl LastLookups {
     ) -> Option<Entry> {
         let mut shard = self.shard(pid);
         if shard.by_thread.len() > 2 * shard.left_by_sweep + SWEEP_AFTER {
-            shard.by_thread.retain(|&pid, _| pid == UNSEEN || callers::exists(pid));
+            shard.by_thread.retain(|&pid, _| callers::exists(pid));
             shard.left_by_sweep = shard.by_thread.len();
         }
         let last = shard.by_thread.get_mut(&pid);
         let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
         let sent_after = last.as_ref().map(|last| last.asked_at);
-        let (given, doubted) =
-            last.map(|last| (mem::take(&mut last.given), last.doubted.take())).unwrap_or_default();
-        let lookup = LastLookup {
-            place: (place.0, place.1.clone()),
-            found,
-            asked_at,
-            sent_after,
-            since,
-            given,
-            doubted,
-        };
+        let given = last.map(|last| mem::take(&mut last.given)).unwrap_or_default();
+        let lookup =
+            LastLookup { place: (place.0, place.1.clone()), found, asked_at, sent_after, since, given };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
     }
 
-    /// What the look-up before a removal found, and when it came. The threads of another namespace all have one
-    /// number, so theirs may have been forgotten.
+    /// What the look-up before a removal found, and when it came.
     pub fn before_removal(&self, pid: u32, place: Place) -> Option<(Option<Entry>, Instant)> {
         let mut shard = self.shard(pid);
         let last = shard.by_thread.get_mut(&pid).filter(|last| last.is_at(place))?;
@@ -141,28 +130,22 @@ impl Kernel {
         (there.handle.ino == found.handle.ino && !has_ended()).then_some(source)
     }
 
+    /// For a request under the directory's lock, which shows that no rename into it is between its look-ups.
+    pub fn note_no_rename_into(&self, dir: INodeNo) {
+        self.inodes.with(dir, |known| known.free_of_renames_at = Some(Instant::now()));
+    }
+
     /// The file that the thread was last given at one of the two names of its rename.
     pub fn file_given_at(&self, pid: u32, place: &(INodeNo, Name)) -> Option<Ino> {
         let id = self.last_lookups.given_at(pid, place).filter(|&id| self.directory(id).is_none())?;
         Some(self.handle(id).ok()?.ino)
     }
 
-    /// Whether that was by one of the thread's last two look-ups, which may be for the call that it is in.
-    pub fn was_just_given(&self, pid: u32, id: INodeNo) -> bool {
-        self.last_lookups.shard(pid).by_thread.get(&pid).is_some_and(|last| {
-            last.asked_at.elapsed() < NEXT_REQUEST_WITHIN
-                && last.given.iter().flatten().any(|&(_, it)| it == id)
-        })
-    }
-
     /// For the answer to a look-up, before the kernel has it.
     pub fn note_given(&self, pid: u32, place: (INodeNo, Name), id: INodeNo) {
-        self.inodes.with(id, |known| {
-            known.permissions.note_told(pid);
-            known.has_had_an_unseen_caller |= pid == UNSEEN;
-        });
+        self.inodes.with(id, |known| known.permissions.note_told(pid));
         let mut shard = self.last_lookups.shard(pid);
-        if let Some(LastLookup { given, .. }) = shard.by_thread.get_mut(&pid).filter(|_| pid != UNSEEN) {
+        if let Some(LastLookup { given, .. }) = shard.by_thread.get_mut(&pid) {
             if given[0].as_ref().is_some_and(|(last, _)| *last != place) {
                 given.swap(0, 1);
             }
@@ -187,8 +170,6 @@ impl Kernel {
                 Node::Shared
             }
             Kind::Directory => Node::Private,
-            // That may be no rename at all.
-            _ if pid == UNSEEN => Node::Private,
             _ => Node::StandIn,
         });
         let given = found.ok().filter(|_| node == Ok(Node::Shared));
@@ -196,18 +177,6 @@ impl Kernel {
             self.inodes.with(self.id(removed.handle.ino), |known| known.links.note_request(pid));
         }
         node
-    }
-
-    /// Whether this look-up is to fail with ESTALE. The kernel walks again only once, so not if it just has at this name.
-    /// A second walk that is slower fails its rename, which has changed nothing.
-    pub fn doubts_once(&self, pid: u32, (dir, name): Place) -> bool {
-        let mut shard = self.last_lookups.shard(pid);
-        let Some(last) = shard.by_thread.get_mut(&pid) else { return false };
-        let place = (dir, Name::new(name));
-        let is_again =
-            last.doubted.take().is_some_and(|(at, when)| at == place && when.elapsed() < NEXT_REQUEST_WITHIN);
-        last.doubted = (!is_again).then(|| (place, Instant::now()));
-        !is_again
     }
 
     /// For a look-up that found nothing, and is answered with what has [departed](super::departures).
@@ -272,10 +241,6 @@ impl Kernel {
             let is_next = matches!(last.since, Since::Nothing(_))
                 && last.found.is_some_and(|found| Ok(found.handle.ino) == ino)
                 && last.asked_at.elapsed() < NEXT_REQUEST_WITHIN;
-            // A rename checks its parents first, so that look-up was no rename's. Only a mount that sees no stacks needs to know.
-            if is_next && !callers::can_see_stacks() {
-                last.given[0].take_if(|(_, given)| *given == id);
-            }
             is_next.then(|| last.place.clone())
         });
         place.inspect(|place| self.note_reached(pid, id, place)).is_some()
@@ -295,6 +260,7 @@ mod tests {
     use rankfs_proto::Handle;
 
     use super::*;
+    use crate::callers::UNSEEN;
 
     const DIR: INodeNo = INodeNo::ROOT;
     const FILE: Entry = Entry { handle: Handle { ino: Ino(8), rank: 0 }, kind: Kind::File };

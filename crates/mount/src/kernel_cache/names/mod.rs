@@ -10,4 +10,3 @@ pub mod permissions;
 pub mod stale;
 pub mod stand_ins;
 pub mod unlinked;
-pub mod unseen;

@@ -1,4 +1,4 @@
-//! The mode and owner by which the kernel judges callers, if the mount has `default_permissions`.
+//! The mode and owner by which the kernel judges callers.
 //!
 //! It asks for them before each check. But it drops the answer if anything has touched the inode meanwhile, and then
 //! judges by the old ones. Three things do that.

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    callers::{CallMark, UNSEEN, unless_stuck},
+    callers::{CallMark, unless_stuck},
     convert,
     kernel_cache::{Kernel, Place},
 };
@@ -119,9 +119,7 @@ impl Kernel {
     pub fn note_obstacle(&self, pid: u32, place: (INodeNo, Name), found: Step, _held: Held) {
         let mut obstacles = self.obstacles.0.lock();
         obstacles.retain(|_, obstacle| obstacle.found_at.elapsed() < NEXT_REQUEST_WITHIN);
-        if pid != UNSEEN {
-            obstacles.insert(pid, Obstacle { place, found, found_at: Instant::now(), _held });
-        }
+        obstacles.insert(pid, Obstacle { place, found, found_at: Instant::now(), _held });
     }
 
     /// What to answer a look-up with if the name has gone again. It was there during this very call. If the kernel

@@ -143,11 +143,11 @@ impl Kernel {
         found.into_iter().filter_map(|(id, _)| Some(self.handle(id).ok()?.ino)).collect()
     }
 
-    /// Whether the kernel has had it by any of these names, or has found it for a caller whose mounts no search can see.
+    /// Whether the kernel has had it by any of these names.
     pub fn may_be_bound(&self, file: Ino, names: &FxHashSet<Vec<u8>>) -> bool {
         self.inodes.with(self.id(file), |known| {
             let mut places = known.other_places.iter().chain([&known.found_as]);
-            known.has_had_an_unseen_caller || places.any(|(_, name)| names.contains(&**name))
+            places.any(|(_, name)| names.contains(&**name))
         })
     }
 

@@ -12,7 +12,7 @@ use super::directories::{Directories, Position};
 use crate::{
     helper,
     kernel_cache::{
-        Found, Kernel, Node, Place, SealedNode, Tree,
+        Found, Kernel, Node, SealedNode, Tree,
         names::{
             links::{Links, with_spare_link},
             permissions::Permissions,
@@ -71,17 +71,13 @@ pub(in crate::kernel_cache) struct Known {
     pub found_at: Instant,
     /// The directory and name of that look-up.
     pub found_as: (INodeNo, Name),
-    /// When one last led here by any other.
-    found_otherwise_at: Option<Instant>,
-    /// For a directory. See [`unseen`](crate::kernel_cache::names::unseen).
+    /// For a directory: when a request last showed that no rename had its lock.
     pub free_of_renames_at: Option<Instant>,
-    pub probe_failed_at: Option<Instant>,
     /// Where else a file has been found, or renamed to. The kernel may still have those names.
     /// A directory has here the names in it that renames gave to files which the mount could not identify.
     pub other_places: FxHashSet<(INodeNo, Name)>,
     /// Those by which the [`helper`] has found it.
     pub helpers_names: Vec<Name>,
-    pub has_had_an_unseen_caller: bool,
     pub pages: pages::State,
     /// How many open file descriptions it has.
     pub openings: u32,
@@ -285,15 +281,6 @@ impl Kernel {
 }
 
 impl Known {
-    /// When a look-up last led here by any other name than this.
-    pub fn found_elsewhere_at(&self, place: Place) -> Option<Instant> {
-        if (self.found_as.0, &*self.found_as.1) == place {
-            self.found_otherwise_at
-        } else {
-            Some(self.found_at)
-        }
-    }
-
     pub fn has_unknown_places(&self) -> bool {
         self.other_places.len() == MAX_OTHER_PLACES
     }
@@ -388,12 +375,9 @@ impl Inodes {
             attr: Attr { handle, core: core.clone(), counts: Counts::default() },
             found_at: now,
             found_as: found_as.clone(),
-            found_otherwise_at: None,
             free_of_renames_at: None,
-            probe_failed_at: None,
             other_places: FxHashSet::default(),
             helpers_names: Vec::new(),
-            has_had_an_unseen_caller: false,
             pages: pages::State::new(core.size),
             openings: 0,
             last_read: None,
@@ -412,7 +396,6 @@ impl Inodes {
             if known.found_as != found_as {
                 known.note_other_place(known.found_as.clone());
             }
-            known.found_otherwise_at = known.found_elsewhere_at((found_as.0, &found_as.1));
             (known.found_at, known.found_as) = (now, found_as);
         } else if !known.helpers_names.contains(&found_as.1) {
             known.helpers_names.push(found_as.1);

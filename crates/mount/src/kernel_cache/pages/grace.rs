@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
 use super::{Guard, PATIENCE_UNDER_A_LOCK, Pages};
-use crate::callers::{self, Activity, UNSEEN, Unknown};
+use crate::callers::{self, Activity, Unknown};
 
 /// Thousands of times what the two steps take, since a thread is also charged for interrupts.
 const ENOUGH_RUNNING: Duration = Duration::from_micros(500);
@@ -66,9 +66,7 @@ impl Pages {
     pub fn note_reader_at_the_end(&self, thread: u32) -> Guard {
         let crowd: Vec<_> = self.with(|state| {
             let (count, readers) = (state.grace.readers.len(), &mut state.grace.readers);
-            if thread != UNSEEN {
-                readers.entry(thread).or_default().open_requests += 1;
-            }
+            readers.entry(thread).or_default().open_requests += 1;
             let is_crowded = readers.len() > count && count >= MANY_READERS && count.is_power_of_two();
             readers.keys().copied().take_while(|_| is_crowded).collect()
         });

@@ -59,7 +59,6 @@ pub(super) use self::originals::Originals;
 use self::{fills::Fills, grace::Grace, lease::Lease, size::Size, writes::Writes};
 pub use self::{originals::DROPS_WAIT_FOR_WRITE_BACKS, writes::Placement};
 use super::Kernel;
-use crate::callers::UNSEEN;
 
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
 pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
@@ -170,9 +169,7 @@ impl Pages {
     /// For the answer to an `open`, once the file's core has been read. The kernel is always told to keep its pages.
     /// With `needs_new_pages`, none of those may be older than this call.
     pub async fn open(&self, flags: i32, thread: u32, needs_new_pages: bool) -> Result<Opening> {
-        // A caller that the mount cannot see could be given no grace period.
-        let is_unseen_reader = thread == UNSEEN && !Access::from_flags(flags).write;
-        let mut opening = self.begin_opening(if is_unseen_reader { flags | libc::O_DIRECT } else { flags });
+        let mut opening = self.begin_opening(flags);
         if Access::from_flags(flags).read {
             self.with(|state| state.lease.is_spoilt |= needs_new_pages);
             if !opening.is_direct {

@@ -22,15 +22,11 @@ use super::{
     Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, fills::PATIENCE_WITH_A_LATE_HELPER,
     notices::Notice, to_the_end,
 };
-use crate::{
-    callers::{self, UNSEEN},
-    helper::UNHEEDED,
-};
+use crate::{callers, helper::UNHEEDED};
 
 /// In place of a thread, for work that the mount does by itself.
 pub(super) const NOBODY: u32 = u32::MAX;
 const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
-const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
@@ -66,30 +62,6 @@ pub(super) struct Size {
     cuts: u32,
     /// The helper cannot touch the file, so there is no other way than to let an answer lower the size.
     is_lowered_by_look_ups: bool,
-    /// The sizes that the kernel may have had since a caller that the mount cannot see last [looked](super::truncations).
-    since_look: Sizes,
-    at_look: Option<u64>,
-}
-
-/// A set of sizes. Once it is full, any may be in it.
-struct Sizes(Vec<u64>);
-
-impl Sizes {
-    const MOST: usize = 32;
-
-    fn only(size: u64) -> Sizes {
-        Sizes(vec![size])
-    }
-
-    fn add(&mut self, size: u64) {
-        if !self.may_have(size) {
-            self.0.push(size);
-        }
-    }
-
-    fn may_have(&self, size: u64) -> bool {
-        self.0.len() == Sizes::MOST || self.0.contains(&size)
-    }
 }
 
 struct Unfinished {
@@ -590,25 +562,6 @@ impl Pages {
             });
         })
     }
-
-    /// For the look of a thread whose calls the mount cannot see. It gives the kernel the file's size with no fence, since that thread
-    /// may hold the file's lock.
-    pub async fn answer_unseen_look(&self) -> Result<()> {
-        let seen = self.look_at_size().await?;
-        self.with(|state| {
-            if state.readers == 0 {
-                state.size.begin_watching();
-            }
-            (state.size.since_look, state.size.at_look) = (Sizes::only(seen.size), Some(seen.size));
-        });
-        self.extend_after_cuts(seen).await;
-        self.raise_to(seen.size, !self.with(|state| state.size.reaching() == seen.size)).await;
-        if self.with(|state| state.size.most > seen.size) {
-            // As in `show_seen`.
-            _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
-        }
-        Ok(())
-    }
 }
 
 impl Kernel {
@@ -625,16 +578,6 @@ impl Kernel {
     /// None unless it has this inode.
     pub fn largest_size(&self, id: INodeNo) -> Option<u64> {
         self.inodes.with(id, |known| Some(known.pages.size.most))
-    }
-
-    /// Whether the kernel may have had this size since the last look of a thread that the mount cannot see.
-    pub fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
-        self.inodes.with(id, |known| known.pages.size.since_look.may_have(size))
-    }
-
-    /// A caller's truncation begins with a look, so the file had this size at some time during that call.
-    pub fn size_at_unseen_look(&self, id: INodeNo) -> Option<u64> {
-        self.inodes.with(id, |known| known.pages.size.at_look)
     }
 
     /// The size for the helper's own look-up, which must wait for nothing.
@@ -686,8 +629,6 @@ impl Size {
             raises: 0,
             cuts: 0,
             is_lowered_by_look_ups: false,
-            since_look: Sizes::only(size),
-            at_look: None,
         }
     }
 
@@ -703,7 +644,7 @@ impl Size {
     }
 
     pub fn note_request(&mut self, thread: u32) {
-        self.finish_if(|it| it.thread == thread && thread != UNSEEN);
+        self.finish_if(|it| it.thread == thread);
     }
 
     /// For the answer to a write that the kernel believes to end here. It takes that size when the whole call has ended.
@@ -712,7 +653,6 @@ impl Size {
         // An append's later parts follow on from this one, whatever size the kernel has been given meanwhile.
         self.least_at_lock = self.least_at_lock.max(end).max(if is_append { 0 } else { self.least });
         self.most = self.most.max(end);
-        self.since_look.add(end.max(self.least));
         let effect = Effect::Reaches(match self.unfinished.as_ref().map(|it| &it.effect) {
             Some(Effect::Reaches(earlier)) => end.max(*earlier.start())..=end.max(*earlier.end()),
             _ => end..=end,
@@ -767,7 +707,6 @@ impl Size {
     fn allow(&mut self, size: u64) {
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
         self.least_at_lock = self.least_at_lock.min(size);
-        self.since_look.add(size);
         match self.unfinished.as_mut().map(|it| &mut it.effect) {
             Some(Effect::Sets(sizes)) => *sizes = widened(sizes, size),
             Some(Effect::Reaches(ends)) => *ends = size.min(*ends.start())..=*ends.end(),
@@ -783,10 +722,9 @@ async fn unless_locked_by<T>(thread: u32, errand: impl Future<Output = T>) -> Op
         tokio::time::sleep(LOOK_AT_CALLER_AFTER).await;
         callers::seeks(thread).await == Ok(true)
     };
-    let patience = if thread == UNSEEN { PATIENCE_FOR_THE_UNSEEN } else { PATIENCE_UNDER_A_LOCK };
     tokio::select! {
         biased;
-        outcome = timeout(patience, errand) => outcome.ok(),
+        outcome = timeout(PATIENCE_UNDER_A_LOCK, errand) => outcome.ok(),
         true = has_lock => None,
     }
 }

@@ -7,7 +7,7 @@
 
 use fuser::INodeNo;
 
-use crate::{callers::UNSEEN, kernel_cache::Kernel};
+use crate::kernel_cache::Kernel;
 
 /// More threads than this do not change one file at once. The oldest notes are of calls that went no further.
 const MAX_THREADS: usize = 4096;
@@ -26,24 +26,11 @@ impl Kernel {
     pub fn use_look_for_capabilities(&self, id: INodeNo, pid: u32) -> bool {
         self.inodes.with(id, |known| known.truncations.take(pid))
     }
-
-    /// Whether a truncation by descriptor is a caller's. Threads that the mount cannot see take each other's looks, and
-    /// leave some for ever. But the kernel only ever cuts a file to its own size, which each such look has made the true one.
-    pub fn is_callers_truncation(&self, id: INodeNo, pid: u32, has_looked: bool, size: u64) -> bool {
-        if pid != UNSEEN {
-            return has_looked;
-        }
-        let may_be_kernels = self.may_have_had_since_look(id, size);
-        !self.possible_sizes(id).contains(&size) || (has_looked && !may_be_kernels)
-    }
 }
 
 impl Truncations {
     fn add(&mut self, pid: u32) {
-        // One number stands for all the threads that the mount cannot see, so their notes add up.
-        if pid != UNSEEN {
-            self.0.retain(|&other| other != pid);
-        }
+        self.0.retain(|&other| other != pid);
         if self.0.len() == MAX_THREADS {
             self.0.remove(0);
         }

@@ -26,7 +26,6 @@ use super::{
     flushes::WriteBacks,
     sweeps::{overlap, page_bytes, whole_pages},
 };
-use crate::callers::UNSEEN;
 
 /// Far longer than a commit takes that recalls nothing.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(20);
@@ -148,7 +147,6 @@ impl Pages {
         let may_be_locked = range.start > last_page.start || range.end < last_page.end;
         self.with(|state| {
             let it = &mut state.writes;
-            // Any thread's look will do here, or each write of a caller that the mount cannot see could be held up.
             let fills = it.filled_since_look.as_ref().map_or(&it.filled, |(_, fills)| fills);
             let was_filled = fills.as_ref().is_some_and(|fills| overlap(fills, &last_page).is_some());
             it.reader_may_hold_until = was_filled.then(|| Instant::now() + PATIENCE_WITH_A_READER);
@@ -290,7 +288,7 @@ impl Writes {
     /// Covers the fills that may have come after the kernel copied the bytes of this thread's write.
     fn take_fills(&mut self, thread: u32) -> Option<Range<u64>> {
         match (self.filled_since_look.take(), self.filled.take()) {
-            (Some((looker, filled)), _) if looker == thread && thread != UNSEEN => filled,
+            (Some((looker, filled)), _) if looker == thread => filled,
             (_, filled) => filled,
         }
     }

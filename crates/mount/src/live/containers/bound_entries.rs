@@ -103,10 +103,7 @@ impl BoundEntries {
 impl Shared {
     /// For an entry with mounts on it, whose file has left that name for one that the kernel has not had.
     pub(in crate::live) fn note_stranded(&self, file: INodeNo, place: &Place, is_covered: bool) {
-        if !self.kernel_checks_permissions
-            || !callers::can_see_stacks()
-            || self.kernel.sealed(place.0).is_some()
-        {
+        if self.kernel.sealed(place.0).is_some() {
             return;
         }
         let mut all = self.bound_entries.all.write();

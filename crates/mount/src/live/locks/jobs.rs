@@ -2,7 +2,7 @@
 //!
 //! A lock often guards other files than its own, and nothing says which. Strangers share a mount, and their files may be on
 //! a rank that is down. So a lock's *job* is the process that took it or gives it up, for an `flock` the one that opened
-//! its file too, and whatever those have started. Callers that the mount cannot see are one job for each user.
+//! its file too, and whatever those have started.
 //!
 //! A process whose parent exits no longer shows where it came from. It stays in the job if that parent had the lock's
 //! descriptor, since the mount hears of its `close` while it still has its children, or if it is in a holder's process group.
@@ -48,22 +48,6 @@ struct Generation {
 pub enum Tie {
     Process(u32),
     Group(u32),
-}
-
-/// A moment, by the last number that a thread had been given. A process's time of start cannot be read during its `execve`.
-#[derive(Clone, Copy)]
-pub struct Newest(u32);
-
-impl Newest {
-    pub fn now() -> Option<Newest> {
-        std::fs::read_to_string("/proc/sys/kernel/ns_last_pid").ok()?.trim().parse().ok().map(Newest)
-    }
-
-    /// Numbers are given out in a circle, which is taken not to have been gone round since.
-    fn had_begun(self, id: u32) -> bool {
-        let ahead = |it: u32| it.wrapping_sub(self.0);
-        Newest::now().is_some_and(|now| !(1..=ahead(now.0)).contains(&ahead(id)))
-    }
 }
 
 impl Process {
@@ -115,12 +99,6 @@ impl Process {
 
     fn is_orphan_of(&self, holder: &Process) -> bool {
         self.lineage.windows(2).any(|pair| holder.may_have_left(pair[0], pair[1]))
-    }
-
-    /// Whether it looks like an orphan of `holder`, but had branched off by then, and so inherits nothing that came later.
-    pub fn had_left(&self, holder: &Process, then: Newest) -> bool {
-        let orphan = self.lineage.windows(2).find(|pair| holder.may_have_left(pair[0], pair[1]));
-        orphan.is_some_and(|pair| then.had_begun(pair[0].id))
     }
 
     /// Whether `child` is in this one's process group, and cannot have had that from the parent which it has now.

@@ -54,10 +54,7 @@ async fn write_back_later(mount: Weak<Shared>, files: Vec<(INodeNo, Arc<()>)>) {
     let Some(mount) = mount.upgrade() else { return };
     let mapped = if files.len() > FEW_FILES { mapped_by_anybody(&mount).await } else { None };
     for (id, round) in files {
-        let may_be_mapped = |open: &Arc<OpenFile>| {
-            open.locking.opener_thread == callers::UNSEEN
-                || mapped.as_ref().is_none_or(|it| open.is_among(it))
-        };
+        let may_be_mapped = |open: &Arc<OpenFile>| mapped.as_ref().is_none_or(|it| open.is_among(it));
         if mount.open_files.all_in(Group::Mappers(id.0)).iter().any(may_be_mapped) {
             let writing = mount.kernel.begin_write_back(id);
             tokio::spawn(async move { (writing.await, drop(round)) });

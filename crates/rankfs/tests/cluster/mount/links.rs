@@ -120,7 +120,7 @@ fn a_file_that_is_being_written_can_be_linked_to_after_its_name_has_changed_hand
 fn a_name_that_comes_and_goes_is_never_stale_to_its_remover() {
     let mounts = Mounts::start();
     // Its walks are longer, which makes that likelier.
-    mounts.sh("mkdir -p c a/dir; touch a/dir/file; $RANKFS mount c -o default_permissions");
+    mounts.sh("mkdir -p c a/dir; touch a/dir/file; $RANKFS mount c");
     let [here, there] = [mounts.a.with_file_name("c"), mounts.b.clone()].map(|mount| mount.join("dir"));
     let file = File::open(here.join("file")).unwrap();
     let finished = AtomicBool::new(false);

@@ -58,12 +58,6 @@ impl Mounts {
         mounts
     }
 
-    /// Mounts `c` as a user's own mount would be, but for all users.
-    fn without_the_kernels_checks(&self) -> OwnMount {
-        self.sh("mkdir c; RANKFS_BREACH=NoKernelChecks $RANKFS mount c -o nodefault_permissions");
-        OwnMount(self.cluster.scratch().join("c"))
-    }
-
     fn shell(&self, script: &str) -> Command {
         shell(&self.cluster, script)
     }

@@ -79,12 +79,11 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     });
     mounts.sh("$RANKFS seal --name /; $RANKFS seal --name /sw");
     let own = OwnMount::new(&mounts, "/sw/env", "own");
-    let unchecked = mounts.without_the_kernels_checks();
 
     let described = mounts.sh(&format!(
         r#"{REFUSED}; {DESCRIBE}; describe a/sw/env > before; cat before
         [[ $(stat -c %i a/sw/env/twin) = $(stat -c %i a/one/outside) ]]
-        for tree in a/sw/env b/sw/env c/sw/env own; do
+        for tree in a/sw/env b/sw/env own; do
             why='not permitted'; [[ $tree != own ]] || why='Read-only'
             for change in 'touch new' 'touch twin' 'mkdir lib/new' 'rm twin' 'mv twin other' 'chmod 600 twin' \
                 'truncate -s 0 twin' 'tee -a twin' 'ln twin lib/third'; do
@@ -92,12 +91,12 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
             done
             $tree/program; flock -s $tree/twin true
         done
-        [[ ! -w a/sw/env/twin && ! -w c/sw/env/twin && ! -w own/twin ]]
+        [[ ! -w a/sw/env/twin && ! -w own/twin ]]
         refused 'not permitted' tee b/one/outside </dev/null; refused 'not permitted' chmod 600 a/one/outside
         ln a/sw/env/twin a/one/second; ln a/sw/env/twin a/third; [[ $(stat -c %h b/third) = 5 ]]
         rm a/one/outside a/one/second a/third; ln a/sw/env/twin a/fourth; [[ $(cat b/fourth) = text ]]
         $RANKFS pin /sw/env/lib 1; flock a/sw/env/twin bash -c '! flock -n b/fourth true'
-        for tree in a/sw/env b/sw/env c/sw/env own; do describe $tree | cmp - before; done"#
+        for tree in a/sw/env b/sw/env own; do describe $tree | cmp - before; done"#
     ));
     assert_eq!(described.lines().filter(|line| line.starts_with("./many/")).count(), 1100);
 
@@ -105,10 +104,8 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
         assert_eq!(fs::metadata(tree.join("link/file")).unwrap().len(), 5);
         assert_eq!(fs::metadata(tree.join("lib/absent")).unwrap_err().kind(), ErrorKind::NotFound);
     };
-    // Only the top's name, once for each path.
-    assert_eq!(warm_trips(&unchecked.0, || look(&unchecked.0.join("sw/env"))), 2);
-    // With the kernel's checks, also the modes of the top and of the two directories above it, and the top's again for the link.
-    mounts.sh("mkdir ro; $RANKFS mount ro -o ro,default_permissions,nolend");
+    // The top's name for each path, the modes of the top and of the two directories above it, and the top's again for the link.
+    mounts.sh("mkdir ro; $RANKFS mount ro -o ro,nolend");
     let read_only = OwnMount(mounts.cluster.scratch().join("ro"));
     assert_eq!(warm_trips(&read_only.0, || look(&read_only.0.join("sw/env"))), 9);
     // Where `access` could allow writing, also those of the two directories inside and the file, and the first's again.

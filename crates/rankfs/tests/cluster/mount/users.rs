@@ -88,8 +88,7 @@ fn a_stranger_links_only_to_what_it_may_read_and_write() {
 #[test]
 fn a_stranger_reaches_no_closed_pipe_or_socket() {
     let Some(mounts) = as_root() else { return };
-    let unchecked = mounts.without_the_kernels_checks();
-    let (pipe, socket) = (unchecked.0.join("pipe"), unchecked.0.join("socket"));
+    let (pipe, socket) = (mounts.a.join("pipe"), mounts.a.join("socket"));
     let _listener = UnixListener::bind(&socket).unwrap();
     mounts.sh("mkfifo -m 600 a/pipe; chmod 660 a/socket; chgrp 2000 a/socket");
     let both_ends =
@@ -100,10 +99,6 @@ fn a_stranger_reaches_no_closed_pipe_or_socket() {
         let reopened =
             open(format!("/proc/thread-self/fd/{}", checked.as_raw_fd()), OFlags::RDWR, Mode::empty());
         assert_eq!(reopened.unwrap_err(), rustix::io::Errno::ACCESS);
-        let unopened = open(&pipe, OFlags::PATH, Mode::empty()).unwrap();
-        both_ends(format!("/proc/thread-self/fd/{}", unopened.as_raw_fd()).as_ref())
-            .write_all(b"forged")
-            .unwrap();
         assert!(UnixStream::connect(&socket).is_err());
     });
     assert_eq!(ours.read(&mut [0; 8]).unwrap_err().kind(), ErrorKind::WouldBlock);

@@ -43,11 +43,6 @@ impl Loans {
             (Purpose::Stack, _) => return self.close().await,
             (Purpose::Pass, call) if privileged.is_none() => (Purpose::Pass, call),
             _ if self.kernel.is_the_helper(thread) => return,
-            // It may be about to stack a mount.
-            (_, None) if thread == UNSEEN => {
-                let mut book = self.book.lock();
-                return book.close().into_iter().for_each(|name| self.begin_recall(&mut book, name));
-            }
             seen => seen,
         };
         let mut book = self.book.lock();

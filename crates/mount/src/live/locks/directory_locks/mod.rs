@@ -32,7 +32,7 @@ use crate::{
     callers::{self, Descriptor, Known, Look, UNSEEN, Unknown},
     live::{
         OpenFile,
-        locks::jobs::{self, Newest, Process, Tenure, Tie},
+        locks::jobs::{self, Process, Tenure, Tie},
     },
     serve::{Call, Result},
 };
@@ -70,8 +70,6 @@ enum Heading {
 pub struct Watched {
     dir: Handle,
     opener: Process,
-    /// Only on a mount that may be unable to see who has inherited it.
-    opened: Option<Newest>,
     /// The thread that opened it, if it did so with the flags for listing.
     lister: Option<u32>,
     /// Where it was last found.
@@ -239,22 +237,17 @@ impl Call {
     /// For a new opening, which is watched for as long as the result is kept.
     pub(in crate::live) fn watch_directory(&self, dir: Handle, flags: i32) -> Option<Arc<Watched>> {
         // A snapshot can store no locks.
-        if self.pid == UNSEEN || self.mount.client.snapshot().is_some() {
+        if self.mount.client.snapshot().is_some() {
             return None;
         }
         let lister = (flags & FLAGS_FOR_LISTING == FLAGS_FOR_LISTING).then_some(self.pid);
-        // A mount that may not trace would have to read all of the machine's locks for each directory of a `find`.
-        if lister.is_some()
-            && !(callers::can_see_stacks()
-                && self.mount.directory_locks.has_room_for_a_listing(&self.process()))
-        {
+        if lister.is_some() && !self.mount.directory_locks.has_room_for_a_listing(&self.process()) {
             return None;
         }
         let (descriptors, was_locked) = Default::default();
         let list = &self.mount.directory_locks.watchlist;
-        let (opener, opened) = (self.process(), (!callers::can_see_stacks()).then(Newest::now).flatten());
-        let watched =
-            Arc::new(Watched { dir, opener, opened, lister, descriptors, was_locked, list: list.clone() });
+        let opener = self.process();
+        let watched = Arc::new(Watched { dir, opener, lister, descriptors, was_locked, list: list.clone() });
         let mut entries = list.entries.lock();
         entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
         list.has_any.store(true, SeqCst);
@@ -376,9 +369,7 @@ impl Call {
             watched.was_locked.store(true, SeqCst);
             // The jobs that one script has left in the background look like each other's orphans.
             let is_callers = caller.descends_from(&watched.opener) || {
-                let mut own = look.descriptors_of(id, shown.0)?;
-                let is_no_heir = || watched.opened.is_some_and(|then| caller.had_left(&watched.opener, then));
-                own.retain(|it| it.is_seen() || awaited == Some(watched.dir.ino) || !is_no_heir());
+                let own = look.descriptors_of(id, shown.0)?;
                 !locked_among(&mut look, own, &name)?.is_empty()
             };
             let is_kept = awaited.is_some() && watched.is_kept_by(&caller, &mut look, shown.0, &name)?;

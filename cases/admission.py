@@ -1,0 +1,181 @@
+"""A mount of the live tree sees and traces its callers, or does not start. It serves none that it cannot see."""
+
+import fcntl
+import mmap
+import multiprocessing
+import multiprocessing.reduction
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from access import mount_with, result_of
+from containers import LIBC, checked, outcome
+from full import soon
+from odd_callers import mount_by
+from rig import case, create
+from snap_directories import ALICE, shell, snapshot
+
+APART = ["unshare", "--pid", "--fork", "--kill-child"]
+# `fusermount3` wants a user who has a name.
+NOBODY = 65534
+AS_A_MEMBER = ["setpriv", "--reuid", str(NOBODY), "--regid", str(NOBODY), "--groups", "77"]
+# As Yama's strictest setting does, it lets a process look only at itself.
+DENY_TRACING = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+static int refuses(const char *path) {
+    int pid; char file[16];
+    return sscanf(path, "/proc/%d/%15s", &pid, file) == 2 && pid != getpid() && !strcmp(file, FILE_NAME);
+}
+#define WRAP(name) int name(const char *path, int flags, ...) { \
+    __builtin_va_list rest; __builtin_va_start(rest, flags); \
+    if (refuses(path)) { errno = EPERM; return -1; } \
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, #name))(path, flags, __builtin_va_arg(rest, int)); }
+WRAP(open) WRAP(open64)
+"""
+
+
+def without(capabilities):
+    return ["setpriv", f"--bounding-set={capabilities}"]
+
+
+def refusal_of(cluster, wrapper, *options):
+    (path := cluster.folder / "refused").mkdir(exist_ok=True)
+    cluster.undo.append(["umount", "-lq", path])
+    ran = subprocess.run(
+        [*wrapper, *cluster.command, "mount", path, *options], capture_output=True, text=True, check=False
+    )
+    return "it mounted" if ran.returncode == 0 or path.is_mount() else ran.stderr
+
+
+@case("B1033")
+def a_mount_that_cannot_trace_does_not_start_and_says_what_it_lacks(cluster, *_):
+    ways = {
+        "lacks CAP_SYS_PTRACE.": [without("-sys_ptrace")],
+        "lacks CAP_SYS_ADMIN.": [without("-sys_admin")],
+        "lacks CAP_DAC_OVERRIDE.": [without("-dac_override,-dac_read_search")],
+        "lacks CAP_SYS_ADMIN and CAP_SYS_PTRACE.": [without("-sys_admin,-sys_ptrace"), "-o", "ro,noallow_other"],
+        "own user namespace": [["unshare", "--user", "--map-root-user", "--mount"]],
+    }
+    wrong = {wanted: said for wanted, way in ways.items() if wanted not in (said := refusal_of(cluster, *way))}
+    return not wrong, wrong
+
+
+@case("C2441")
+def a_mount_that_may_look_only_at_itself_does_not_start(cluster, *_):
+    said = {}
+    for file in "syscall", "stack", "mem":
+        library = cluster.folder / f"{file}.so"
+        build = ["cc", "-shared", "-fPIC", f'-DFILE_NAME="{file}"', "-xc", "-", "-o", library, "-ldl"]
+        subprocess.run(build, input=DENY_TRACING, text=True, check=True)
+        said[file] = refusal_of(cluster, ["env", f"LD_PRELOAD={library}"])
+    return all(f"/proc/PID/{file} of its own child" in said[file] for file in said), said
+
+
+def let_users_mount(cluster):
+    """In this case's own mount namespace."""
+    (device := cluster.folder / "device").mkdir()
+    shell(device, "mount -t tmpfs none .; mknod -m 666 $PWD/fuse c 10 229; mount --bind $PWD/fuse /dev/fuse")
+    cluster.undo.append(["umount", "-l", device])
+
+
+@case("C30")
+def an_ordinary_user_can_mount_a_snapshot_and_a_sealed_tree_but_nothing_live(cluster, a, _):
+    shell(a, "mkdir -p tree/dir; install -m 640 -g 77 /bin/sh tree/dir/ours; install -m 604 -g 77 /bin/sh tree/dir/not")
+    snapshot(cluster, "create", "s"), cluster.run("seal", "/tree").check_returncode(), let_users_mount(cluster)
+    (home := cluster.folder / "home").mkdir()
+    cluster.run("credential", "issue", "user", "--out", home / "kit").check_returncode()
+    # The local store stands for a pool to which the user has a key.
+    shell(cluster.folder, "chmod a+x cluster cluster/store; chmod -R a+rwX cluster/store/data")
+    shutil.copy(cluster.binary, home / "rankfs"), shell(home, f"mkdir past sealed live; chown -R {NOBODY}:{NOBODY} .")
+    cluster.undo.append(["umount", "-lq", home / "past", home / "sealed", home / "live"])
+    script = """mount() { ./rankfs --cluster kit mount "$@"; }
+        mount past --snapshot s; mount sealed --sealed /tree
+        for dir in past/tree/dir sealed/dir; do
+            cmp $dir/../dir/ours /bin/sh; [ -r $dir/ours -a ! -w $dir/ours -a ! -r $dir/not ]; cat $dir/not && exit 1
+        done
+        fusermount3 -u past; fusermount3 -u sealed; echo done; mount live"""
+    ran = subprocess.run([*AS_A_MEMBER, "bash", "-ec", script], cwd=home, capture_output=True, text=True, check=False)
+    return ran.stdout == "done\n" and "Mount as root" in ran.stderr, ran.stderr
+
+
+def inside(cluster, mount, work):
+    """What work() returns in that mount's PID namespace."""
+    ours, theirs = multiprocessing.Pipe()
+
+    def enter():
+        checked(LIBC.setns(os.open(f"/proc/{cluster.mounts[mount].pid}/ns/pid_for_children", os.O_RDONLY), 0))
+        if os.fork() == 0:
+            theirs.send(work()), os._exit(0)
+        os.wait()
+
+    (process := multiprocessing.Process(target=enter)).start()
+    theirs.close(), process.join()
+    return ours.recv()
+
+
+@case("H13")
+def a_mount_in_a_private_pid_namespace_serves_only_its_own_and_says_so(cluster, _, b):
+    shell(b, "mkdir -m 750 group; echo x > group/file; chgrp 77 group")
+    c = mount_by(cluster, "c", APART)
+    calls = [(os.stat, c / "group"), (os.listdir, c), (os.mkdir, c / "new"), (create, c / "new"), (os.chmod, c, 0o700)]
+    refusals = {outcome(*call) for call in calls}
+    member = inside(cluster, c, lambda: subprocess.check_output([*AS_A_MEMBER, "cat", c / "group/file"]))
+    is_said = soon(lambda: "outside its PID namespace get EACCES" in cluster.run("status").stdout, 60)
+    still_work = [os.statvfs(c).f_bsize > 0, c.is_mount(), subprocess.run(["umount", c], check=False).returncode == 0]
+    seen = [refusals, member, is_said, still_work, os.listdir(b)]
+    return seen == [{"EACCES"}, b"x\n", True, [True] * 3, ["group"]], seen
+
+
+@case("B23")
+def an_outsider_can_only_save_what_an_insider_has_opened(cluster, _, b):
+    c = mount_by(cluster, "c", APART)
+    ours, theirs = multiprocessing.Pipe()
+
+    def write_and_pass():
+        os.write(file := create(c / "file"), b"kept")
+        multiprocessing.reduction.send_handle(theirs, file, 0)
+
+    inside(cluster, c, write_and_pass)
+    file = multiprocessing.reduction.recv_handle(ours)
+    calls = [(os.write, b"lost"), (os.ftruncate, 0), (os.fchmod, 0), (fcntl.flock, fcntl.LOCK_EX), (os.fstat,)]
+    seen = [{outcome(call, file, *rest) for call, *rest in calls}, outcome(os.fsync, file), outcome(os.close, file)]
+    seen.append((b / "file").read_bytes())
+    return seen == [{"EACCES"}, None, None, b"kept"], seen
+
+
+@case("B23")
+def an_insiders_stores_are_written_back_though_the_kernel_names_no_caller(cluster, _, b):
+    c = mount_by(cluster, "c", APART)
+    (b / "file").write_bytes(b"old")
+
+    def store():
+        with mmap.mmap(create(c / "file"), 0) as mapping:
+            mapping[:] = b"new"
+            mapping.flush()
+
+    inside(cluster, c, store)
+    return (seen := (b / "file").read_bytes()) == b"new", seen
+
+
+@case("C30")
+def a_sealed_trees_mount_serves_callers_from_outside_its_pid_namespace(cluster, a, _):
+    shell(a, "mkdir -p tree/group; echo x > tree/group/file; chgrp 77 tree/group; chmod 750 tree/group")
+    cluster.run("seal", "/tree").check_returncode()
+    file = mount_by(cluster, "c", APART, "--sealed", "/tree") / "group/file"
+    seen = [subprocess.check_output([*AS_A_MEMBER, "cat", file]), result_of(ALICE, file.read_bytes)]
+    return seen == [b"x\n", "EACCES"], seen
+
+
+@case("H1411")
+def the_kernel_checks_permissions_on_every_mount(cluster, *_):
+    mounts = [mount_with(cluster, f"c{n}", f"{it}allow_other,nodefault_permissions") for n, it in enumerate(["", "no"])]
+    table = Path("/proc/self/mounts").read_text().splitlines()
+    seen = [",default_permissions" in line for line in table for path in mounts if f" {path} " in line]
+    return seen == [True, True], seen
