@@ -4,8 +4,8 @@
 //! the code that it runs. Every function here gives None, having changed nothing, if a request needs anything more: a rank, a
 //! wait, or any workaround. It then goes the ordinary way. See journal 252.
 
-use fuser::{FileHandle, INodeNo};
 use rankfs_client::{Read, Value};
+use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Attr, Kind};
 
 use crate::{callers, serve::Call};

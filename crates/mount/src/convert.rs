@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, LockType, TimeOrNow, Whence};
 use rankfs_client::file::Region;
+use rankfs_fuse::{FileAttr, FileType, INodeNo, LockType, TimeOrNow, Whence};
 use rankfs_proto::{
     Core, Counts, Errno, Ino, Kind, Timestamp,
     lock::{FileLock, LockFamily, LockMode},
@@ -40,8 +40,8 @@ pub fn region(whence: Whence) -> Region {
     }
 }
 
-pub fn errno(errno: Errno) -> fuser::Errno {
-    fuser::Errno::from_i32(errno as i32)
+pub fn errno(errno: Errno) -> rankfs_fuse::Errno {
+    rankfs_fuse::Errno::from_i32(errno as i32)
 }
 
 /// For an answer that has no node id. Even the mount's top shows its own number, as it does on any other mount.
@@ -57,7 +57,6 @@ pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {
         atime: system_time(counts.atime),
         mtime: system_time(counts.shown_mtime(core)),
         ctime: system_time(counts.ctime),
-        crtime: UNIX_EPOCH,
         kind: file_type(core.kind),
         perm: core.mode,
         nlink: counts.links,
@@ -65,11 +64,10 @@ pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {
         gid: core.gid,
         rdev: core.device(),
         blksize: PREFERRED_IO_BYTES,
-        flags: 0,
     }
 }
 
-pub fn set_attr(set: fuser::SetAttr, opened: bool) -> SetAttr {
+pub fn set_attr(set: rankfs_fuse::SetAttr, opened: bool) -> SetAttr {
     let time = |time| match time {
         TimeOrNow::Now => SetTime::Now,
         TimeOrNow::SpecificTime(time) => SetTime::To(timestamp(time)),

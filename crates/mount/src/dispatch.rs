@@ -1,16 +1,16 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use fuser::{
-    FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo, InitFlags, IoctlFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, Whence, WriteFlags, XattrFlags,
-};
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
+use rankfs_fuse::{
+    FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, LockOwner, LockType, Mode,
+    OpenFlags, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
+    RequestId, Terms, Whence, WriteFlags, XattrFlags,
+};
 use rankfs_proto::{Attr, Errno, Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
@@ -33,14 +33,14 @@ pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
 /// The kernel also reads this much around each fault in a mapping, so more would slow random access. See journal 201.
 pub const READ_AHEAD_BYTES: u32 = 512 << 10;
 /// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,
-/// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](BACKGROUND_READS), and
+/// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](CAPABILITIES), and
 /// releases are answered at once. That leaves the writing back of mapped pages.
 const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
-/// Without these, read-ahead and direct I/O are calls of the reader's own. The client reads ahead by itself.
-const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time. Nor is `FUSE_ATOMIC_O_TRUNC`: the kernel would cut
 /// its pages some time after the answer to the `open`, with nothing to keep stores and write-backs away meanwhile.
+/// Without `FUSE_ASYNC_READ` and `FUSE_ASYNC_DIO`, read-ahead and direct I/O are calls of the reader's own. The client reads
+/// ahead by itself.
 const CAPABILITIES: [InitFlags; 12] = [
     // The rank applies the umask, since a default list overrides it.
     InitFlags::FUSE_DONT_MASK,
@@ -72,11 +72,28 @@ fn new_node(kind: Kind, mode: Mode, rdev: u32) -> NewNode {
     NewNode { kind, mode: mode.bits(), rdev, target: Bytes::new() }
 }
 
+/// The kernel takes this request, and all later ones of its kind, to have succeeded.
+fn never_ask_again(reply: impl Fail) {
+    reply.fail(rankfs_fuse::Errno::ENOSYS);
+}
+
 impl Filesystem {
-    /// The kernel takes this request, and all later ones of its kind, to have succeeded.
-    fn never_ask_again(&self, req: &Request, reply: impl Fail) {
-        reply.fail(fuser::Errno::ENOSYS);
-        self.0.pause(req.pid());
+    /// What the mount asks of a kernel that offers these features.
+    pub fn terms(&self, offered: InitFlags) -> Terms {
+        let mut flags = InitFlags::from_iter(CAPABILITIES);
+        // Without it, the kernel would refuse those whom only a list lets in.
+        flags.set(InitFlags::FUSE_POSIX_ACL, self.0.kernel_checks_acls);
+        flags.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP, !self.0.page_cache.refuses_stores());
+        // The kernel keeps these, for this machine. A snapshot can store no locks. A sealed file's record locks are all
+        // shared, since nobody can open it for writing.
+        if self.0.client.snapshot().is_some() {
+            flags -= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        } else if self.0.sealed.kernel_decides {
+            flags -= InitFlags::FUSE_POSIX_LOCKS;
+        }
+        self.0.kernel.note_capabilities(flags & offered);
+        let max_pages = (MAX_TRANSFER_BYTES as usize / rustix::param::page_size()) as u16;
+        Terms { flags, max_transfer: MAX_TRANSFER_BYTES, max_pages, max_background: MAX_BACKGROUND_REQUESTS }
     }
 
     /// For a request that takes no work. Under `.snap` nothing can be written, so there is nothing to save or to lock.
@@ -99,31 +116,7 @@ impl Filesystem {
 
 // One request to a line or two reads better here than one argument to a line.
 #[rustfmt::skip]
-impl fuser::Filesystem for Filesystem {
-    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        for capability in CAPABILITIES {
-            _ = config.add_capabilities(capability);
-        }
-        // Without it, the kernel would refuse those whom only a list lets in.
-        if self.0.kernel_checks_acls {
-            _ = config.add_capabilities(InitFlags::FUSE_POSIX_ACL);
-        }
-        let mut unwanted = BACKGROUND_READS;
-        unwanted.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP, self.0.page_cache.refuses_stores());
-        self.0.kernel.note_capabilities(config.capabilities() - unwanted);
-        config.remove_capabilities(unwanted);
-        // The kernel keeps these, for this machine. A snapshot can store no locks. A sealed file's record locks are all
-        // shared, since nobody can open it for writing.
-        if self.0.client.snapshot().is_some() {
-            config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
-        } else if self.0.sealed.kernel_decides {
-            config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS);
-        }
-        _ = config.set_max_write(MAX_TRANSFER_BYTES);
-        _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
-        Ok(())
-    }
-
+impl rankfs_fuse::Filesystem for Filesystem {
     /// `umount` waits for this.
     fn destroy(&self) {
         let (closing, closed) = std::sync::mpsc::channel();
@@ -133,28 +126,17 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
-        // The request's own reader may not have noted it yet. The library then asks again, for as long as it is open.
-        if self.0.lock_waits.interrupt(id) { Ok(()) } else { Err(fuser::Errno::EAGAIN) }
+    fn interrupt(&self, id: RequestId) -> bool {
+        self.0.lock_waits.interrupt(id)
     }
 
-    fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
+    fn core_of(&self, thread: u32) -> Option<usize> {
+        crate::callers::last_core(thread)
+    }
+
+    fn forget(&self, id: INodeNo, lookups: u64) {
         self.0.past.forget(id, lookups);
         self.0.kernel.forget(id, lookups);
-        self.0.pause(req.pid());
-    }
-
-    fn batch_forget(&self, req: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup()));
-        nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
-        self.0.pause(req.pid());
-    }
-
-    /// Many programs ask whether each file that they open is a terminal.
-    fn ioctl(&self, req: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
-             reply: ReplyIoctl) {
-        self.0.reply(req.pid(), || reply.error(fuser::Errno::ENOTTY));
-        self.0.pause(req.pid());
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -169,18 +151,15 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));
     }
 
-    fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32,
-             _: Owner, _: &[SecurityContext], reply: ReplyEntry) {
+    fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32, reply: ReplyEntry) {
         self.make(req, dir, name, new_node(convert::kind(kind), mode, rdev), umask, reply);
     }
 
-    fn mkdir(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, _: Owner,
-             _: &[SecurityContext], reply: ReplyEntry) {
+    fn mkdir(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, reply: ReplyEntry) {
         self.make(req, dir, name, new_node(Kind::Directory, mode, 0), umask, reply);
     }
 
-    fn symlink(&self, req: &Request, dir: INodeNo, name: &OsStr, target: &Path, _: Owner,
-               _: &[SecurityContext], reply: ReplyEntry) {
+    fn symlink(&self, req: &Request, dir: INodeNo, name: &OsStr, target: &Path, reply: ReplyEntry) {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
         self.make(req, dir, name, NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target }, Mode::empty(), reply);
     }
@@ -207,7 +186,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
-              flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+              flags: RenameFlags, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
         self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| {
             call.clone().under_the_kernels_locks(call.rename(from.clone(), to.clone(), flags))
@@ -235,8 +214,7 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
-               reply: ReplyAttr) {
+    fn setattr(&self, req: &Request, id: INodeNo, set: rankfs_fuse::SetAttr, file: Option<FileHandle>, reply: ReplyAttr) {
         if is_past(id) { return self.settle::<Attr>(req, reply, Err(Errno::ReadOnly)) }
         self.0.kernel.note_no_rename(req.pid());
         let set = convert::set_attr(set, file.is_some());
@@ -264,8 +242,7 @@ impl fuser::Filesystem for Filesystem {
         }
         let name = name_of(name);
         if *name == *STATE.as_bytes() {
-            reply.answer(&self.0, Xattr { bytes: self.0.state().to_string().into(), room });
-            return self.0.pause(req.pid());
+            return reply.answer(&self.0, Xattr { bytes: self.0.state().to_string().into(), room });
         }
         if *name == *FILE_CAPABILITIES && room == 0 { self.0.kernel.note_look_for_capabilities(id, req.pid()) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.getxattr(id, name.clone(), room));
@@ -279,8 +256,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.listxattrs(id, room));
     }
 
-    fn setxattr(&self, req: &Request, id: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
-                _: bool, reply: ReplyEmpty) {
+    fn setxattr(&self, req: &Request, id: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, reply: ReplyEmpty) {
         let (name, value) = (name_of(name), Some(Bytes::copy_from_slice(value)));
         let groups = Groups::to_set_xattr(&name);
         self.0.serve_checked(req, reply, groups, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
@@ -292,21 +268,19 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
-    fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, _: bool,
-              _: Owner, _: &[SecurityContext], reply: ReplyCreate) {
+    fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, reply: ReplyCreate) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, mode.bits()));
         self.0.serve_checked(req, reply, groups, move |call| {
             call.clone().under_the_kernels_locks(call.create_or_follow(dir, name.clone(), mode.bits(), umask.bits(), flags.0))
         });
     }
 
-    fn tmpfile(&self, req: &Request, dir: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, _: bool, _: Owner,
-               _: &[SecurityContext], reply: ReplyCreate) {
+    fn tmpfile(&self, req: &Request, dir: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, reply: ReplyCreate) {
         let groups = Groups::to_make(dir, mode.bits());
         self.0.serve_checked(req, reply, groups, move |call| call.create_unnamed(dir, mode.bits(), umask.bits(), flags.0));
     }
 
-    fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         if is_past(id) {
             return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_open(id, flags.0));
         }
@@ -350,25 +324,24 @@ impl fuser::Filesystem for Filesystem {
     fn flush(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         self.0.kernel.note_close(id, req.pid());
-        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
+        if self.0.sealed.kernel_decides { return never_ask_again(reply) }
         // It waits for no limit and no directory's lock first, or a killed process's would be dropped before it had begun.
         self.0.serve_on(self.0.runtime_for(0), IfKilled::Abandon, req, reply, |call| call.flush(file, owner.0));
     }
 
-    fn fsync(&self, req: &Request, id: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, req: &Request, id: INodeNo, file: FileHandle, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
-        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
+        if self.0.sealed.kernel_decides { return never_ask_again(reply) }
         self.0.serve_anybody(req, reply, |call| call.fsync(file));
     }
 
-    fn release(&self, req: &Request, id: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
-               reply: ReplyEmpty) {
+    fn release(&self, req: &Request, id: INodeNo, file: FileHandle, reply: ReplyEmpty) {
         if is_past(id) { return self.release_past(req, file, reply) }
         reply.ok();
         self.0.serve_on(self.0.runtime_for(0), IfKilled::Finish, req, Answered, |call| call.release(file));
     }
 
-    fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
+    fn syncfs(&self, req: &Request, reply: ReplyEmpty) {
         self.0.serve_anybody(req, reply, |call| async move {
             // For `syncfs` the kernel has sent the dirty pages by now. For `sync` it has only begun to.
             call.mount.kernel.write_all_back().await;
@@ -403,7 +376,7 @@ impl fuser::Filesystem for Filesystem {
             return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_opendir(id));
         }
         self.0.kernel.note_no_rename(req.pid());
-        if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
+        if self.0.sealed.kernel_decides { return never_ask_again(reply) }
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir_sealed(node.clone())),
             None => self.0.serve_checked(req, reply, OnceRefused, move |call| call.opendir(id, flags.0)),
@@ -428,12 +401,12 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn fsyncdir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsyncdir(&self, req: &Request, id: INodeNo, dir: FileHandle, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         self.0.serve_anybody(req, reply, |call| call.fsyncdir(id, dir));
     }
 
-    fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+    fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, reply: ReplyEmpty) {
         if is_past(id) { return self.release_past(req, dir, reply) }
         reply.ok();
         self.0.serve(req, Answered, |call| call.releasedir(id, dir));

@@ -5,8 +5,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use fuser::FileHandle;
 use parking_lot::RwLock;
+use rankfs_fuse::FileHandle;
 use rankfs_proto::Errno;
 use rustc_hash::FxHashMap;
 

@@ -1,7 +1,7 @@
 //! The FUSE mount.
 //!
-//! [`fuse`] reads the kernel's requests and sends the replies. [`dispatch`] hands each to its operation, and [`serve`] runs that
-//! without blocking a thread. The operations are in [`live`], [`sealed`] and [`snapshots`], and work through the client library.
+//! [`fuse`] attaches the mount to the device, which `rankfs_fuse` reads. [`dispatch`] hands each request to its operation, and
+//! [`serve`] runs that without blocking a thread. The operations are in [`live`], [`sealed`] and [`snapshots`], and work through the client library.
 //! [`cached`] repeats answers that still hold.
 //!
 //! A request does not say all about its caller, so [`callers`] looks in `/proc`.
@@ -35,14 +35,12 @@ use std::{
     sync::Arc,
 };
 
-pub use fuse::{
-    readers::Readers,
-    table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount},
-};
+pub use fuse::table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 pub use kernel_cache::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 pub use quotas::quotas;
 use rankfs_client::Client;
+use rankfs_fuse::Session;
 use rankfs_proto::{
     Caller, Core, Errno, Handle, Kind,
     access::{READ, WRITE},
@@ -90,7 +88,7 @@ pub enum Error {
 
 /// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`].
 pub struct Mount {
-    session: fuser::Session<Filesystem>,
+    session: Session,
     tripwire: Option<Tripwire>,
     accepts_unsaved_syncs: bool,
     shared: Arc<Shared>,
@@ -150,14 +148,12 @@ impl Mount {
             }
             fallback = Some(fall_back(&shared, accepts_unsaved_syncs, why));
         };
-        let Attached { session, tripwire } =
-            attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
-                .map_err(|error| Error::Mount(path.to_owned(), error))?;
-        let device = std::os::fd::AsFd::as_fd(&session).try_clone_to_owned().map_err(Error::Session)?;
-        let readers =
-            Readers::start(&session, Readers::wanted(), options.follow_callers).map_err(Error::Session)?;
-        shared.kernel.connect(session.notifier(), device, readers.clone());
-        shared.readers.get_or_init(|| readers);
+        let filesystem = Filesystem(shared.clone());
+        let Attached { connection, tripwire } = attach::attach(&filesystem, path, &config, if_not_told)
+            .map_err(|error| Error::Mount(path.to_owned(), error))?;
+        let session = Session::new(connection.clone(), filesystem, options.staffing());
+        shared.kernel.connect(connection.notifier(), session.readers());
+        shared.readers.get_or_init(|| session.readers());
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
         if let Err(error) = entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
@@ -187,11 +183,7 @@ impl Mount {
             }
             on_ready(fallback);
         });
-        let (readers, path) = (shared.readers.get().cloned(), entry.path.clone());
-        readers::spawn_blocking(move || {
-            _ = entry.until_detached();
-            readers.inspect(|readers| readers.release_all());
-        });
+        let path = entry.path.clone();
         let (tell, unmounting) = oneshot::channel();
         *shared.on_unmount.lock() = Some(tell);
         let serving = async {

@@ -1,8 +1,6 @@
 //! How to mount.
 
-use fuser::{MountOption, SessionACL};
-
-use crate::Readers;
+use rankfs_fuse::{Config, MountOption, Staffing};
 
 /// These are for mount(8).
 const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser";
@@ -59,7 +57,7 @@ pub struct Options {
     // do. See journal bug-A17.
     mmap: bool,
     flags: Vec<MountOption>,
-    /// The mount table does not show it, since the library that mounts has no such flag.
+    /// The mount table does not show it.
     nodiratime: bool,
 }
 
@@ -158,20 +156,23 @@ impl Options {
         self.is_frozen() || self.flags.contains(&MountOption::RO)
     }
 
-    pub(crate) fn config(&self, is_read_only: bool) -> fuser::Config {
-        let mut config = fuser::Config::default();
-        config.mount_options =
-            vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
-        config.mount_options.extend(self.flags.iter().cloned());
+    pub(crate) fn config(&self, is_read_only: bool) -> Config {
+        let mut options = self.flags.clone();
         if is_read_only {
-            config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
-            config.mount_options.push(MountOption::RO);
+            options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
+            options.push(MountOption::RO);
         }
-        config.mount_options.push(MountOption::DefaultPermissions);
-        config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads = Some(Readers::wanted());
-        config.clone_fd = true;
-        config
+        Config {
+            source: self.source.clone(),
+            subtype: "rankfs",
+            options,
+            allow_other: self.allow_other,
+            default_permissions: true,
+        }
+    }
+
+    pub(crate) fn staffing(&self) -> Staffing {
+        if self.follow_callers { Staffing::SleepersAndPollers } else { Staffing::Sleepers }
     }
 }
 

@@ -6,8 +6,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fuser::Request;
 use parking_lot::Mutex;
+use rankfs_fuse::Request;
 use rankfs_proto::Caller;
 
 use crate::{

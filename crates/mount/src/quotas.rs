@@ -3,7 +3,7 @@
 use std::{io, path::Path, time::Duration};
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Handle, quota::Quota, validate::MAX_XATTR_VALUE_BYTES};
 
 use crate::serve::{Call, Result};

@@ -6,18 +6,14 @@ use std::{
     future::ready,
     path::PathBuf,
     pin::Pin,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, OnceLock, mpsc},
     time::Duration,
 };
 
-use fuser::{INodeNo, Request};
 use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
+use rankfs_fuse::{INodeNo, Readers, Request};
 use rankfs_net::Threads;
 use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ, load::Thread};
 use tokio::sync::oneshot;
@@ -33,7 +29,6 @@ use crate::{
     fuse::{
         answer::{Answer, Fail},
         attach::canary::Canary,
-        readers::Readers,
     },
     handles::Handles,
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
@@ -93,8 +88,6 @@ pub struct Shared {
     pub atimes: Atimes,
     pub shortcomings: Shortcomings,
     pub readers: OnceLock<Arc<Readers>>,
-    /// How many requests the kernel has made.
-    pub trips: AtomicU64,
     pub recent_groups: RecentGroups,
     /// Whom to tell that the mount is ending. It drops what it is sent once all changes are safe.
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
@@ -169,7 +162,6 @@ impl Shared {
             atimes: options.atimes(),
             shortcomings: Shortcomings::default(),
             readers: OnceLock::new(),
-            trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
             canary: Canary::default(),
             on_unmount: Mutex::default(),
@@ -200,7 +192,6 @@ impl Shared {
         reply: R,
         operation: impl FnOnce(&Call) -> Option<T>,
     ) -> Option<R> {
-        self.readers.get().inspect(|readers| readers.begin());
         let (_runtime, pid) = (self.runtime.enter(), request.pid());
         let call =
             Call { mount: self.clone(), caller: Caller { thread: Thread(pid), ..caller_of(request) }, pid };
@@ -210,8 +201,7 @@ impl Shared {
             || call.is_over_its_limit()
             || self.is_root_squashed && call.caller.is_root();
         let Some(value) = (!needs_more).then(|| operation(&call)).flatten() else { return Some(reply) };
-        self.reply(pid, move || call.mount.finish(pid, reply, Ok(value)));
-        self.pause(pid);
+        self.finish(pid, reply, Ok(value));
         None
     }
 
@@ -220,8 +210,7 @@ impl Shared {
         if !(R::IS_AWAITED && self.is_an_outsider(request.pid())) {
             return Some(reply);
         }
-        reply.fail(fuser::Errno::EACCES);
-        self.pause(request.pid());
+        reply.fail(rankfs_fuse::Errno::EACCES);
         None
     }
 
@@ -315,12 +304,10 @@ impl Shared {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.readers.get().inspect(|readers| readers.begin());
         let _runtime = runtime.enter();
         let pid = request.pid();
         if R::IS_AWAITED && self.client.check_not_stopped().is_err() {
-            self.reply(pid, || reply.fail(fuser::Errno::EIO));
-            return self.pause(pid);
+            return reply.fail(rankfs_fuse::Errno::EIO);
         }
         let caller = Caller {
             process_group: Some(callers::group_of(pid)),
@@ -335,28 +322,9 @@ impl Shared {
                 reply,
                 Box::pin(ready(Err(Errno::Stale))),
             ))),
-            Some(result) => {
-                let mount = self.clone();
-                self.reply(pid, move || {
-                    let _runtime = mount.runtime.enter();
-                    mount.finish(pid, reply, result);
-                });
-            }
+            Some(result) => self.finish(pid, reply, result),
             None => drop(tokio::spawn(self.clone().wait(pid, if_killed, reply, work))),
         }
-        self.pause(pid);
-    }
-
-    /// Has the answer to the thread `pid` sent, perhaps by another reader.
-    pub fn reply(&self, pid: u32, send: impl FnOnce() + Send + 'static) {
-        let readers = self.readers.get().expect("requests are read only after the readers have started");
-        readers.reply(pid, send);
-    }
-
-    /// Ends every request's time on the thread that read it.
-    pub fn pause(&self, pid: u32) {
-        self.trips.fetch_add(1, Relaxed);
-        self.readers.get().inspect(|readers| readers.pause(pid));
     }
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make
@@ -377,7 +345,7 @@ impl Shared {
                 return self.finish(pid, reply, result);
             }
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
-            () = self.client.until_stopped(), if R::IS_AWAITED => fuser::Errno::EIO,
+            () = self.client.until_stopped(), if R::IS_AWAITED => rankfs_fuse::Errno::EIO,
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => R::IF_KILLED,
         };
         // First, because the job may be run again as soon as it has gone.

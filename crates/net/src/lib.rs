@@ -5,7 +5,6 @@ pub mod clock;
 mod config;
 mod credential;
 mod driver;
-mod spin;
 mod transport;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
@@ -14,9 +13,9 @@ pub use driver::{
     Driver, Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping,
     start_threads_for_jobs, start_threads_for_replay,
 };
+pub use rankfs_spinner::Spinner;
 pub use rankfs_store::locks;
 pub use rankfs_store::{PerProcess, room};
-pub use spin::Spinner;
 pub use transport::{
     Refusal, frame,
     socket::{listen, raise_descriptor_limit},

@@ -11,9 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{Read, Value};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Caller, Core, Errno,
     access::{EXECUTE, WRITE},

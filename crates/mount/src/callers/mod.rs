@@ -48,7 +48,6 @@ use crate::fuse::readers::spawn_blocking;
 const FLAGS: usize = 6;
 const EXIT_CODE: usize = 49;
 const LAST_CORE: usize = 36;
-const SCHEDULING_CLASS: usize = 38;
 /// Among those flags.
 const PF_IO_WORKER: u32 = 0x10;
 const PF_DUMPCORE: u32 = 0x200;
@@ -227,11 +226,6 @@ pub async fn exits_in_failure(pid: u32) -> bool {
 pub fn last_core(pid: u32) -> Option<usize> {
     // The process's own `stat` would add up the times of all its threads.
     stat_field(&read(pid, &format!("task/{pid}/stat")).ok()?, LAST_CORE)
-}
-
-/// Only for the mount's own threads, which are never in `execve`.
-pub fn scheduling_class(pid: u32) -> Option<i32> {
-    stat_field(&read(pid, "stat").ok()?, SCHEDULING_CLASS)
 }
 
 /// Whether the process has ended, though some of its other threads may be left.

@@ -9,9 +9,9 @@ use std::{
     time::Duration,
 };
 
-use fuser::INodeNo;
 use futures::{StreamExt, stream};
 use rankfs_client::{Ending, SessionEnd};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Ino, Name};
 use rustc_hash::FxHashSet;
 use tokio::{

@@ -4,12 +4,12 @@
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, time::Duration};
 
 use bytes::Bytes;
-use fuser::{
+use rankfs_client::{StatFs, file::Listing};
+use rankfs_fuse::{
     FileAttr, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
     ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
     ReplyXattr,
 };
-use rankfs_client::{StatFs, file::Listing};
 use rankfs_proto::{
     Attr,
     lock::{FileLock, LockMode},
@@ -33,13 +33,13 @@ pub trait Fail: Send + 'static {
     /// False for a request that only tidies up, which a mount does even when it has stopped.
     const IS_AWAITED: bool = true;
 
-    fn fail(self, errno: fuser::Errno);
+    fn fail(self, errno: rankfs_fuse::Errno);
 }
 
 macro_rules! can_fail {
     ($($reply:ty),*) => {$(
         impl Fail for $reply {
-            fn fail(self, errno: fuser::Errno) {
+            fn fail(self, errno: rankfs_fuse::Errno) {
                 self.error(errno);
             }
         }
@@ -52,7 +52,7 @@ can_fail!(ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
 pub trait Answer<T>: Fail {
     /// What lets a killed caller go. It never sees this, but the kernel does, and after any other error of a look-up
     /// it drops the name.
-    const IF_KILLED: fuser::Errno = fuser::Errno::EINTR;
+    const IF_KILLED: rankfs_fuse::Errno = rankfs_fuse::Errno::EINTR;
 
     fn answer(self, mount: &Shared, value: T);
 }
@@ -69,7 +69,7 @@ pub struct Answered;
 impl Fail for Answered {
     const IS_AWAITED: bool = false;
 
-    fn fail(self, _: fuser::Errno) {}
+    fn fail(self, _: rankfs_fuse::Errno) {}
 }
 
 impl Answer<()> for Answered {
@@ -78,12 +78,12 @@ impl Answer<()> for Answered {
 
 impl Answer<Unlinked> for ReplyEmpty {
     /// Here it is after EINTR that the kernel drops the name, with whatever is mounted below it. Anybody could cause that.
-    const IF_KILLED: fuser::Errno = fuser::Errno::EIO;
+    const IF_KILLED: rankfs_fuse::Errno = rankfs_fuse::Errno::EIO;
 
     fn answer(self, _: &Shared, unlinked: Unlinked) {
         match unlinked {
             Unlinked::Yes => self.ok(),
-            Unlinked::NotYet => self.error(fuser::Errno::ESTALE),
+            Unlinked::NotYet => self.error(rankfs_fuse::Errno::ESTALE),
         }
     }
 }
@@ -92,8 +92,8 @@ impl Answer<Locked> for ReplyEmpty {
     fn answer(self, _: &Shared, locked: Locked) {
         match locked {
             Locked::Yes => self.ok(),
-            Locked::Interrupted => self.error(fuser::Errno::EINTR),
-            Locked::Deadlock => self.error(fuser::Errno::EDEADLK),
+            Locked::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
+            Locked::Deadlock => self.error(rankfs_fuse::Errno::EDEADLK),
         }
     }
 }
@@ -117,7 +117,7 @@ impl Answer<Option<Attr>> for ReplyAttr {
     fn answer(self, mount: &Shared, attr: Option<Attr>) {
         match attr {
             Some(attr) => self.answer(mount, attr),
-            None => self.error(fuser::Errno::ESTALE),
+            None => self.error(rankfs_fuse::Errno::ESTALE),
         }
     }
 }
@@ -132,7 +132,7 @@ impl Answer<Option<Bytes>> for ReplyData {
     fn answer(self, mount: &Shared, bytes: Option<Bytes>) {
         match bytes {
             Some(bytes) => self.answer(mount, bytes),
-            None => self.error(fuser::Errno::EINTR),
+            None => self.error(rankfs_fuse::Errno::EINTR),
         }
     }
 }
@@ -141,7 +141,7 @@ impl Answer<Option<u32>> for ReplyWrite {
     fn answer(self, _: &Shared, length: Option<u32>) {
         match length {
             Some(length) => self.written(length),
-            None => self.error(fuser::Errno::EINTR),
+            None => self.error(rankfs_fuse::Errno::EINTR),
         }
     }
 }
@@ -150,7 +150,7 @@ impl Answer<Option<u64>> for ReplyLseek {
     fn answer(self, _: &Shared, found: Option<u64>) {
         match found {
             Some(offset) => self.offset(offset),
-            None => self.error(fuser::Errno::ENXIO),
+            None => self.error(rankfs_fuse::Errno::ENXIO),
         }
     }
 }
@@ -210,7 +210,7 @@ impl Answer<Xattr> for ReplyXattr {
     fn answer(self, _: &Shared, Xattr { bytes, room }: Xattr) {
         match room {
             0 => self.size(bytes.len() as u32),
-            _ if bytes.len() > room as usize => self.error(fuser::Errno::ERANGE),
+            _ if bytes.len() > room as usize => self.error(rankfs_fuse::Errno::ERANGE),
             _ => self.data(&bytes),
         }
     }

@@ -1,4 +1,4 @@
-//! The FUSE device: attaching it, the threads that read it, and replies.
+//! The FUSE device: attaching the mount to it, and replies. `rankfs_fuse` does the reading.
 
 pub mod answer;
 pub mod attach;

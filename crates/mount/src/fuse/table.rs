@@ -8,10 +8,7 @@ use std::{
     process::Command,
 };
 
-use rustix::{
-    event::{PollFd, PollFlags, poll},
-    fs::{major, minor},
-};
+use rustix::fs::{major, minor};
 
 const TABLE: &str = "/proc/thread-self/mountinfo";
 
@@ -45,15 +42,6 @@ impl Mounted {
             )
         };
         set("-fuseblk").or_else(|_| set(""))
-    }
-
-    /// Returns once it has no path left in this namespace. The kernel ends a mount only after that.
-    pub(crate) fn until_detached(&self) -> io::Result<()> {
-        let table = fs::File::open(TABLE)?;
-        while mounted()?.iter().any(|mount| mount.device == self.device) {
-            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&table, PollFlags::PRI)], None))?;
-        }
-        Ok(())
     }
 
     /// Detaches it, unless it has left its path: another may have been mounted there since.

@@ -48,9 +48,9 @@ use std::{
     time::Duration,
 };
 
-use fuser::INodeNo;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Timestamp,
     ops::{SetAttr, SetTime},
@@ -373,7 +373,7 @@ impl Helper {
     }
 
     fn start(&self) -> io::Result<Running> {
-        crate::fuse::readers::stop_following();
+        rankfs_fuse::leave_core();
         let mut command = Command::new("/proc/self/exe");
         command.arg0("rankfs").arg(HELPER_COMMAND).arg(&self.mount_point);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;

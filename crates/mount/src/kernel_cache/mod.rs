@@ -27,7 +27,6 @@ pub mod pages;
 pub mod release;
 
 use std::{
-    os::fd::OwnedFd,
     path::PathBuf,
     sync::{
         Arc, OnceLock,
@@ -36,8 +35,8 @@ use std::{
     time::Instant,
 };
 
-use fuser::{INodeNo, InitFlags, Notifier};
 use parking_lot::Mutex;
+use rankfs_fuse::{INodeNo, InitFlags, Notifier, Readers};
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 pub use self::{
@@ -82,9 +81,7 @@ pub struct Kernel {
     pub(crate) helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
-    /// For the one notice that the library cannot send.
-    connection: OnceLock<Arc<OwnedFd>>,
-    readers: OnceLock<Arc<crate::Readers>>,
+    readers: OnceLock<Arc<Readers>>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
     maps_direct_files: AtomicBool,
     /// As it was mounted, or as the helper's last touch found it.
@@ -148,7 +145,6 @@ impl Kernel {
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),
-            connection: OnceLock::new(),
             readers: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
             is_read_only: AtomicBool::new(false),
@@ -156,9 +152,8 @@ impl Kernel {
     }
 
     /// Must be called before the first request is served.
-    pub fn connect(&self, notifier: Notifier, connection: OwnedFd, readers: Arc<crate::Readers>) {
+    pub fn connect(&self, notifier: Notifier, readers: Arc<Readers>) {
         self.readers.get_or_init(|| readers);
-        self.connection.get_or_init(|| connection.into());
         self.notifier.get_or_init(|| notifier);
     }
 

@@ -6,7 +6,7 @@
 //! cost nothing more: it takes the list from the inode's core, which the first trip has just had from the cache, or
 //! from a shadow.
 
-use fuser::{INodeNo, ReplyXattr};
+use rankfs_fuse::{INodeNo, ReplyXattr};
 use rankfs_proto::{
     Core, Errno,
     access::{EXECUTE, READ, WRITE},
@@ -80,7 +80,7 @@ impl Answer<MaybeAcl> for ReplyXattr {
     fn answer(self, mount: &Shared, MaybeAcl(list): MaybeAcl) {
         match list {
             Some(list) => self.answer(mount, list),
-            None => self.error(fuser::Errno::ENODATA),
+            None => self.error(rankfs_fuse::Errno::ENODATA),
         }
     }
 }

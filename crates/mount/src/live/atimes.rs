@@ -5,8 +5,8 @@
 //! So are those that it writes before its first read. Those of a file that is in use must stay, and there the `open`
 //! itself counts.
 
-use fuser::INodeNo;
 use rankfs_client::file::{Access, File};
+use rankfs_fuse::INodeNo;
 use rankfs_net::clock;
 use rankfs_proto::{
     Attr, Counts, Timestamp,

@@ -1,13 +1,13 @@
 //! Attributes, plain and extended.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
+use rankfs_fuse::{INodeNo, XattrFlags};
 use rankfs_proto::{
     Attr, Core, Errno, Handle, Ino, Kind, Name,
     acl::Which,
@@ -169,7 +169,7 @@ impl Call {
     }
 
     pub async fn statfs(self, id: INodeNo) -> Result<StatFs> {
-        // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
+        // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a poller's thread.
         tokio::task::yield_now().await;
         self.note_possible_layer().await;
         if let Some(loans) = &self.mount.loans {
@@ -185,9 +185,10 @@ impl Call {
 
     pub async fn getxattr(self, id: INodeNo, name: Name, room: u32) -> Result<Xattr> {
         if (id, &*name) == (INodeNo::ROOT, COUNTERS) {
-            let (trips, group_reads) = (self.mount.trips.load(Relaxed), self.mount.recent_groups.reads());
+            let group_reads = self.mount.recent_groups.reads();
             let requests = self.mount.client.stats().requests_sent;
-            let followed = self.mount.readers.get().map_or(0, |readers| readers.followed_answers());
+            let (trips, followed) =
+                self.mount.readers.get().map_or((0, 0), |it| (it.requests(), it.local_requests()));
             let counters =
                 format!("trips={trips} requests={requests} followed={followed} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });

@@ -7,8 +7,8 @@
 
 use std::{pin::pin, time::Duration};
 
-use fuser::{FileHandle, INodeNo};
 use rankfs_client::Read;
+use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Attr, Caller, Core, Errno};
 use tokio::time::timeout;
 

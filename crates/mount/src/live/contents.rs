@@ -3,8 +3,8 @@
 use std::{ops::Range, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
+use rankfs_fuse::{FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, WriteFlags};
 use rankfs_proto::{Errno, Handle, Name, ops::NewNode};
 
 use super::{locks::handover::Locking, writes::Writes};

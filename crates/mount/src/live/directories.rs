@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rankfs_client::file::{Directory, Listing, ListingShare};
+use rankfs_fuse::{FileHandle, INodeNo};
 use rustc_hash::FxHashMap;
 
 use super::locks::directory_locks::Watched;

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 
 use super::{OpenFile, open_files::Group};
 use crate::{

@@ -1,7 +1,7 @@
 //! Showing holes. The client knows of all that was written, except what was stored through a mapping and is still only in the
 //! kernel's pages.
 
-use fuser::{FileHandle, INodeNo, Whence};
+use rankfs_fuse::{FileHandle, INodeNo, Whence};
 use rankfs_proto::Attr;
 
 use crate::serve::{Call, Result};

@@ -19,8 +19,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use futures::FutureExt;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, seal::Seal};
 use tokio::time::{sleep, timeout};
 

@@ -3,7 +3,7 @@
 use std::{fs, time::Instant};
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Core, Entry, Errno, Handle, Kind, Name,
     access::{READ, WRITE},

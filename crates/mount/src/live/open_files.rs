@@ -7,8 +7,8 @@ use std::{
     sync::Arc,
 };
 
-use fuser::{FileHandle, INodeNo};
 use parking_lot::RwLock;
+use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Ino, access::Job};
 
 use super::OpenFile;

@@ -6,8 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Handle, Kind, access::WRITE};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use fuser::{INodeNo, RenameFlags};
 use rankfs_client::{Read, Step, Value};
+use rankfs_fuse::{INodeNo, RenameFlags};
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, Name,
     access::WRITE,

@@ -3,7 +3,7 @@
 //! The rank clears them when anybody but root changes a file's bytes. Linux goes by `CAP_FSETID` instead. So root's
 //! capabilities are looked at, if the file has such a bit.
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Kind,
     attr::{SET_GID, SET_UID},

@@ -96,7 +96,7 @@ impl Call {
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
         let (length, end) = (data.len() as u64, offset + data.len() as u64);
         let caller = (self.pid, self.mount.kernel.device());
-        let largest_size = |ino| self.mount.kernel.largest_size(fuser::INodeNo(ino));
+        let largest_size = |ino| self.mount.kernel.largest_size(rankfs_fuse::INodeNo(ino));
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &mut writes.unfinished
             && (unfinished.pid, unfinished.next) == (self.pid, offset)

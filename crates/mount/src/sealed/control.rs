@@ -4,9 +4,9 @@
 use std::{io, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{SealError, SealProgress};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Errno, Ino, Name};
 use rustc_hash::FxHashMap;
 use rustix::fs::{XattrFlags, getxattr, setxattr};

@@ -2,8 +2,8 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, sync::Arc};
 
-use fuser::{FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen};
 use rankfs_client::Page;
+use rankfs_fuse::{FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen};
 use rankfs_proto::{Errno, Ino, Kind, Name, access::READ};
 
 use super::NO_OPENING;
@@ -62,7 +62,7 @@ impl Call {
 
 impl SealedListing {
     /// Calls `add` until it says that the reply is full.
-    fn fill(&self, mut add: impl FnMut(INodeNo, u64, fuser::FileType, &OsStr) -> bool) {
+    fn fill(&self, mut add: impl FnMut(INodeNo, u64, rankfs_fuse::FileType, &OsStr) -> bool) {
         self.entries.iter().zip(1..).any(|((name, ino, kind), count)| {
             add(convert::shown(*ino), self.offset + count, convert::file_type(*kind), OsStr::from_bytes(name))
         });

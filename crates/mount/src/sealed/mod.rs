@@ -18,9 +18,9 @@ pub use self::trees::own_mount_top;
 pub use names::Lookup;
 use std::sync::{OnceLock, atomic::AtomicBool};
 
-use fuser::FileHandle;
 use parking_lot::Mutex;
 use rankfs_client::Held;
+use rankfs_fuse::FileHandle;
 
 use self::{
     control::Attempts,

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use fuser::{INodeNo, ReplyAttr, ReplyEntry};
 use futures::TryFutureExt;
 use rankfs_client::Step;
+use rankfs_fuse::{INodeNo, ReplyAttr, ReplyEntry};
 use rankfs_proto::{
     Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
     access::{EXECUTE, WRITE, is_searchable_by_all},
@@ -254,7 +254,7 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                 let attr = convert::file_attr(id, &attr.core, &counts);
                 self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
             }
-            Lookup::Interrupted => self.error(fuser::Errno::EINTR),
+            Lookup::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
             Lookup::AbsentForGood => {
                 let nothing = convert::file_attr(INodeNo(0), &Core::new(Kind::File, 0), &Counts::default());
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &nothing, GENERATION);

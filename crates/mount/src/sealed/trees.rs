@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use fuser::INodeNo;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rankfs_client::{Client, Error as ClientError, Held};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 

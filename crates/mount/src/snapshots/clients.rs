@@ -64,7 +64,7 @@ impl Clients {
             drop(readers);
             sleep(LOOK_FOR_A_PLACE_EVERY).await;
         };
-        // Connecting may start threads, so it goes on as a task, and not on a follower's thread.
+        // Connecting may start threads, so it goes on as a task, and not on a poller's thread.
         tokio::task::yield_now().await;
         let client = self.present.connect_to_snapshot(snapshot).await.map_err(|_| Errno::Io)?;
         let reader = Arc::new(Reader { files: Files::new(client.clone()), client });

@@ -14,9 +14,9 @@ mod top;
 
 use std::sync::Arc;
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::Client;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::Errno;
 
 pub use self::nodes::is_past;
@@ -68,7 +68,7 @@ impl Past {
         }
     }
 
-    pub fn release(&self, opening: fuser::FileHandle) -> Result<()> {
+    pub fn release(&self, opening: rankfs_fuse::FileHandle) -> Result<()> {
         self.opened.remove(opening).map(drop)
     }
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use fuser::{INodeNo, ReplyEntry};
 use rankfs_client::Client;
+use rankfs_fuse::{INodeNo, ReplyEntry};
 use rankfs_proto::{
     Attr, Core, Errno, Kind, Name,
     access::EXECUTE,

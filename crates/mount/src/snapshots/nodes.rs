@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
+use rankfs_fuse::{FileAttr, INodeNo};
 use rankfs_proto::{
     Attr, Core, Counts, Ino, Kind, Name,
     attr::{SET_GID, SET_UID},

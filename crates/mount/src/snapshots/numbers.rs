@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, snapshot::SnapshotId};
 
 /// The present's numbers have no more bits than this.

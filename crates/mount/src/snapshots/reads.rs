@@ -3,11 +3,11 @@
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, sync::Arc};
 
 use bytes::Bytes;
-use fuser::{
+use rankfs_client::file::{Access, CAPABILITIES, Directory, File};
+use rankfs_fuse::{
     FileAttr, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen,
     Whence,
 };
-use rankfs_client::file::{Access, CAPABILITIES, Directory, File};
 use rankfs_proto::{Errno, Kind, Name, acl::Which};
 
 use super::{

@@ -1,7 +1,7 @@
 //! The mount's top directory, as a snapshot has it.
 
-use fuser::INodeNo;
 use rankfs_client::Client;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Ino,
     ops::{Answer, Query},

@@ -199,9 +199,7 @@ impl Cli {
 
 /// `RANKFS_LOG` overrides the level, in the syntax of `RUST_LOG`.
 fn start_logging(level: &str) {
-    // fuser warns of each request that the kernel has a fallback for, such as every `isatty`.
-    let usual = format!("{level},fuser=error");
-    let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| usual.into());
+    let filter = EnvFilter::try_from_env("RANKFS_LOG").unwrap_or_else(|_| level.into());
     let colors = io::stderr().is_terminal();
     tracing_subscriber::fmt()
         .with_env_filter(filter)

@@ -230,7 +230,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
                 return;
             }
             // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
-            // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
+            // scheduling group of its own, and Linux would then not let a caller take the core from its poller at once.
             // Until it has mounted it must stay in its caller's, since an automounter holds up every other at the mount point.
             _ = rustix::process::setpgid(None, None);
             if let Some(effect) = fallback {

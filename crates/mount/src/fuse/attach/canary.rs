@@ -12,9 +12,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, ReplyEntry, ReplyWrite};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use rankfs_fuse::{Errno, FileAttr, FileType, Generation, INodeNo, ReplyEntry, ReplyWrite};
 
 use crate::{
     kernel_cache::{DROPS_WAIT_FOR_WRITE_BACKS, HELPER_DIRECTORY},
@@ -40,8 +40,8 @@ pub struct Canary {
 pub(super) fn attributes(ino: INodeNo, size: usize) -> FileAttr {
     let time = UNIX_EPOCH;
     FileAttr {
-        ino, size: size as u64, blocks: 0, atime: time, mtime: time, ctime: time, crtime: time,
-        kind: FileType::RegularFile, perm: 0o600, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 0, flags: 0,
+        ino, size: size as u64, blocks: 0, atime: time, mtime: time, ctime: time,
+        kind: FileType::RegularFile, perm: 0o600, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 0,
     }
 }
 

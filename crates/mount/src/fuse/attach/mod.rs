@@ -13,18 +13,17 @@ mod loop_device;
 mod tripwire;
 
 use std::{
-    ffi::CString,
     fs::{self, File},
     io,
     os::{
-        fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd},
-        unix::{ffi::OsStrExt, fs::MetadataExt},
+        fd::{AsFd, IntoRawFd, OwnedFd},
+        unix::fs::MetadataExt,
     },
     path::Path,
     thread,
 };
 
-use fuser::{Config, MountOption, Session, SessionACL};
+use rankfs_fuse::{Config, Connection, MountOption, mount_on_block_device, open_device};
 use rustix::{
     fs::{CWD, FileType, MemfdFlags, Mode, OFlags, memfd_create, mknodat},
     mount::{
@@ -38,31 +37,35 @@ use self::tripwire::Wire;
 use crate::{dispatch::Filesystem, fuse::table, kernel_cache::release};
 
 pub struct Attached {
-    pub session: Session<Filesystem>,
+    pub connection: Connection,
     pub tripwire: Option<Tripwire>,
 }
 
 /// Calls `if_not_told`, with the reason, if the kernel will keep `syncfs` and `umount` from a mount that can be written.
 pub fn attach(
-    filesystem: Filesystem,
+    filesystem: &Filesystem,
     path: &Path,
-    config: Config,
+    config: &Config,
     if_not_told: impl FnOnce(String),
 ) -> io::Result<Attached> {
-    if !config.mount_options.contains(&MountOption::RO) {
-        match mount_on_a_device(path, &config) {
-            Ok((connection, device, wire)) => {
-                let attached =
-                    wire.map(|wire| wire.arm(device, &filesystem.0)).transpose().and_then(|tripwire| {
-                        let session = Session::from_fd(filesystem, connection, config.acl, config)?;
-                        Ok(Attached { session, tripwire })
-                    });
-                return attached.inspect_err(|_| _ = table::unmount(path));
+    let accept = |opening, tripwire: io::Result<Option<Tripwire>>| {
+        let attached = tripwire.and_then(|tripwire| {
+            Ok(Attached {
+                connection: Connection::accept(opening, |offered| filesystem.terms(offered))?,
+                tripwire,
+            })
+        });
+        attached.inspect_err(|_| _ = table::unmount(path))
+    };
+    if !config.options.contains(&MountOption::RO) {
+        match mount_on_a_device(path, config) {
+            Ok((opening, device, wire)) => {
+                return accept(opening, wire.map(|wire| wire.arm(device, &filesystem.0)).transpose());
             }
             Err(error) => if_not_told(format!("it cannot use a loop device: {error}")),
         }
     }
-    Ok(Attached { session: Session::new(filesystem, path, &config)?, tripwire: None })
+    accept(rankfs_fuse::mount(path, config)?, Ok(None))
 }
 
 /// Returns the connection to the kernel, and the device.
@@ -70,58 +73,29 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, File,
     // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
     // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
     _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
-    let connection = open_to_write("/dev/fuse")?;
+    let connection = open_device()?;
     let (wire, backing) = if release::is_at_least([6, 18]) {
         (None, memfd_create("rankfs", MemfdFlags::CLOEXEC)?)
     } else {
         Wire::lay().map(|(wire, backing)| (Some(wire), backing))?
     };
     let (device, open_until_mounted) = loop_device::backed_by(backing.as_fd())?;
-    let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    let mut words =
-        format!("fd={},rootmode=40000,user_id={uid},group_id={gid},blksize=4096", connection.as_raw_fd());
-    if config.acl != SessionACL::Owner {
-        words += ",allow_other";
-    }
-    let (mut flags, mut source) = (libc::MS_NODEV | libc::MS_NOSUID, "");
-    for option in &config.mount_options {
-        match option {
-            MountOption::DefaultPermissions => words += ",default_permissions",
-            MountOption::FSName(name) => source = name,
-            MountOption::Dev => flags &= !libc::MS_NODEV,
-            MountOption::Suid => flags &= !libc::MS_NOSUID,
-            MountOption::NoExec => flags |= libc::MS_NOEXEC,
-            MountOption::NoAtime => flags |= libc::MS_NOATIME,
-            MountOption::Sync => flags |= libc::MS_SYNCHRONOUS,
-            _ => {}
-        }
-    }
+    let source = &config.source;
     let number = open_until_mounted.metadata()?.rdev();
     let under_its_name = || {
         let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         enter_a_root_with(Path::new(source), number)?;
         fchdir(place)?;
-        mount(source, Path::new("."), flags, &words)
+        mount_on_block_device(source, Path::new("."), config, connection.as_fd())
     };
     // The table of mounts shows the path by which the device was found. `mount -a` and others look for the cluster's folder
     // there, so that path is made to lead to the device, for one thread.
     let named =
         thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, under_its_name).map(|it| it.join()));
     if !matches!(named, Ok(Ok(Ok(())))) {
-        mount(&device, path, flags, &words)?;
+        mount_on_block_device(&device, path, config, connection.as_fd())?;
     }
-    Ok((connection.into(), open_until_mounted, wire))
-}
-
-#[allow(unsafe_code, reason = "a call of the C library")]
-fn mount(device: &str, path: &Path, flags: libc::c_ulong, words: &str) -> io::Result<()> {
-    let (device, path, words) =
-        (CString::new(device)?, CString::new(path.as_os_str().as_bytes())?, CString::new(words)?);
-    // SAFETY: each pointer is to a string that outlives the call.
-    checked(unsafe {
-        libc::mount(device.as_ptr(), path.as_ptr(), c"fuseblk.rankfs".as_ptr(), flags, words.as_ptr().cast())
-    })
-    .map(drop)
+    Ok((connection, open_until_mounted, wire))
 }
 
 /// A new file system, which is in no table of mounts and goes with its last descriptor.

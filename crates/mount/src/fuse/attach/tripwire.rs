@@ -21,11 +21,11 @@ use std::{
     time::Duration,
 };
 
-use fuser::{
-    Config, Errno, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
-    ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
-};
 use parking_lot::Mutex;
+use rankfs_fuse::{
+    Connection, Errno, FileHandle, FopenFlags, INodeNo, InitFlags, LockOwner, OpenFlags, ReplyAttr,
+    ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, Session, Staffing, Terms, WriteFlags,
+};
 use rustix::{
     cmsg_space,
     fs::{Advice, fadvise},
@@ -98,12 +98,14 @@ impl Wire {
             ("group_id", rustix::process::getgid().as_raw().to_string()),
         ];
         let (top, state) = (mount_nowhere("fuse", &settings)?, Arc::default());
-        let session = Session::from_fd(
-            Backing(Arc::clone(&state)),
-            connection.try_clone()?.into(),
-            SessionACL::All,
-            Config::default(),
-        )?;
+        let terms = Terms {
+            flags: InitFlags::empty(),
+            max_transfer: PAGE.len() as u32,
+            max_pages: 1,
+            max_background: 16,
+        };
+        let accepted = Connection::accept(connection.try_clone()?.into(), |_| terms)?;
+        let session = Session::new(accepted, Backing(Arc::clone(&state)), Staffing::OneThread);
         thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.
@@ -159,14 +161,12 @@ impl Tripwire {
 struct Backing(Arc<Mutex<State>>);
 
 #[rustfmt::skip]
-impl fuser::Filesystem for Backing {
+impl rankfs_fuse::Filesystem for Backing {
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(&FOR_EVER, &attributes(ino, PAGE.len()));
     }
 
-    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        // The FUSE library has named this thread like the mount's readers, for which a sync waits.
-        _ = rustix::thread::set_name(c"tripwire");
+    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         reply.opened(FileHandle(ino.0), FopenFlags::FOPEN_DIRECT_IO);
     }
 
@@ -192,7 +192,7 @@ impl fuser::Filesystem for Backing {
         reply.ok();
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, reply: ReplyEmpty) {
         reply.ok();
     }
 }

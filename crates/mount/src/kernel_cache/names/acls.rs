@@ -9,7 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 
 use super::links::TAKEN_IN_WITHIN;
 use crate::{callers, kernel_cache::Kernel};

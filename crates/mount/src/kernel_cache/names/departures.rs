@@ -8,8 +8,8 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::Name;
 use rustc_hash::FxHashMap;
 

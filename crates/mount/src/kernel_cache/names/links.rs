@@ -11,7 +11,7 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Entry, Errno, Ino, Kind};
 
 use crate::{

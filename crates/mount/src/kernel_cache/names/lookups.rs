@@ -7,8 +7,8 @@
 
 use std::{mem, time::Instant};
 
-use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Entry, Errno, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 

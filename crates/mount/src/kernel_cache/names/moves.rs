@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, Name};
 
 use crate::kernel_cache::{Kernel, Place, Position};

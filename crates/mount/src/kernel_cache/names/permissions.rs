@@ -10,7 +10,7 @@
 
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Kind};
 
 use super::{acls::News, links::TAKEN_IN_WITHIN};

@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{Held, Step};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Counts, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
@@ -131,7 +131,7 @@ impl Kernel {
     }
 
     /// The error with which to fail a request of this thread.
-    pub fn answer_error(&self, pid: u32, errno: Errno) -> fuser::Errno {
+    pub fn answer_error(&self, pid: u32, errno: Errno) -> rankfs_fuse::Errno {
         self.stand_ins.note_error(pid);
         convert::errno(errno)
     }

@@ -13,8 +13,8 @@ use std::{
     time::Instant,
 };
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Kind, Name};
 use rustc_hash::FxHashMap;
 

@@ -13,10 +13,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::{INodeNo, Notifier};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use rankfs_fuse::{INodeNo, Notifier};
 use rankfs_proto::{Counts, Ino, Kind};
 use rustc_hash::FxHashSet;
 use tokio::{
@@ -46,8 +46,7 @@ pub(in crate::kernel_cache) struct Search {
     is_searching: AtomicBool,
 }
 
-/// Asks the kernel to forget those that it is not using, and says whether it can be asked. `fuser` refuses by itself to
-/// ask an older one.
+/// Asks the kernel to forget those that it is not using, and says whether it can be asked.
 pub(in crate::kernel_cache) fn ask_to_forget(notifier: &Notifier, ids: &[INodeNo]) -> bool {
     !notifier
         .prune(ids)

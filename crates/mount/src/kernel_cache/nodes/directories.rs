@@ -9,7 +9,7 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Instant};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, Name};
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -3,8 +3,8 @@
 
 use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -11,9 +11,9 @@ use std::{
     },
 };
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::Held;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Errno, Handle, Ino, Kind, Name, token::OpenToken};
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range, pin::pin, time::Duration};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use tokio::time::timeout;
 
 use super::{DROPS_WAIT_FOR_WRITE_BACKS, Kernel, Result, fills::PATIENCE_WITH_A_LATE_HELPER};
@@ -75,7 +75,7 @@ impl Kernel {
             && !*DROPS_WAIT_FOR_WRITE_BACKS
             && self.may_have_stores(id)
         {
-            readers.until_requests_have_arrived().await;
+            crate::fuse::readers::until_requests_have_arrived(readers).await;
         }
     }
 }

@@ -45,12 +45,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{
     Client,
     file::{Access, Files},
 };
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Handle, Ino, probe::Breach};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;

@@ -4,12 +4,11 @@
 
 use std::{
     ops::Range,
-    os::fd::{AsRawFd, OwnedFd},
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use fuser::{INodeNo, Notifier};
+use rankfs_fuse::{INodeNo, Notifier};
 use tokio::task::JoinHandle;
 
 use super::{Kernel, sweeps::ALL};
@@ -38,8 +37,8 @@ impl Notice {
     /// The kernel has at least this size by the time that the notice is done or asleep. It also discards the attributes that
     /// it has asked for.
     pub fn raise_size(kernel: &Kernel, id: INodeNo, size: u64) -> Notice {
-        let connection = kernel.waiting_notifier().and(kernel.connection.get().cloned());
-        Notice::send(move || connection.into_iter().for_each(|it| begin_to_store(&it, id, size - 1)))
+        let notifier = kernel.waiting_notifier();
+        Notice::send(move || notifier.into_iter().for_each(|notifier| notifier.begin_to_store(id, size - 1)))
     }
 
     fn send(send: impl FnOnce() + Send + 'static) -> Notice {
@@ -76,26 +75,4 @@ impl Notice {
 pub(super) fn drop_pages(notifier: &Notifier, id: INodeNo, range: Range<u64>) {
     let length = if range.end == ALL.end { 0 } else { range.end - range.start };
     _ = notifier.inval_inode(id, range.start as i64, length as i64);
-}
-
-/// Sends the notice that stores a byte at this offset, but with no address for the byte. The kernel raises its size to cover
-/// the byte before it fails to copy that, so nothing that a program has stored there is overwritten. It waits for the page's lock.
-#[allow(unsafe_code, reason = "no slice can stand for bytes that cannot be read")]
-fn begin_to_store(connection: &OwnedFd, id: INodeNo, offset: u64) {
-    const FUSE_NOTIFY_STORE: u32 = 4;
-    const HEAD_BYTES: u32 = 40;
-    let head = [
-        [HEAD_BYTES + 1, FUSE_NOTIFY_STORE].map(u32::to_ne_bytes).concat(),
-        // A notice answers no request.
-        [0, id.0, offset].map(u64::to_ne_bytes).concat(),
-        // The count of bytes, and padding.
-        [1, 0].map(u32::to_ne_bytes).concat(),
-    ]
-    .concat();
-    let parts = [
-        libc::iovec { iov_base: head.as_ptr().cast_mut().cast(), iov_len: head.len() },
-        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
-    ];
-    // SAFETY: the kernel only reads the parts, and checks their addresses.
-    unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
 }

@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, LazyLock, Weak},
 };
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rustc_hash::FxHashMap;
 
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages};

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Core, Errno,
     attr::{SET_GID, SET_UID},

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Errno, load::Thread, probe::Breach};
 use tokio::{task::JoinHandle, time::timeout};
 

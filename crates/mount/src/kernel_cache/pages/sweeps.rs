@@ -108,7 +108,7 @@ impl State {
 
 impl Kernel {
     /// Has all that was stored through the file's mappings committed, and drops its pages. It holds no fill back.
-    pub async fn drop_all_pages(&self, id: fuser::INodeNo) -> Result<()> {
+    pub async fn drop_all_pages(&self, id: rankfs_fuse::INodeNo) -> Result<()> {
         Notice::drop_pages(self, id, ALL).done().await;
         Ok(())
     }

@@ -5,7 +5,7 @@
 //! it look for capabilities to remove, by asking for the length of `security.capability`. It asks the same before a
 //! few other changes, so each of those uses the *look* up.
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 
 use crate::kernel_cache::Kernel;
 

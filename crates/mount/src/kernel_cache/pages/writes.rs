@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::time::RECALL_PATIENCE;
 use tokio::time::sleep;
 

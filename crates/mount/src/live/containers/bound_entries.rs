@@ -12,8 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use parking_lot::RwLock;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Errno, Name};
 use tokio::{sync::Notify, time::timeout};
 

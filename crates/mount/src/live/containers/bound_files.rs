@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use futures::future::join_all;
 use rankfs_client::Step;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Ino, Name};
 use tokio::time::timeout;
 

@@ -8,10 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::INodeNo;
 use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use parking_lot::Mutex;
 use rankfs_client::file::{Access, Job};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, lock::HOLDERS_TIME, time::EVICT_AFTER};
 use rustc_hash::FxHashSet;
 use tokio::{

@@ -13,8 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fuser::FileHandle;
 use parking_lot::Mutex;
+use rankfs_fuse::FileHandle;
 use rankfs_proto::{
     Ino,
     lock::{FileLock, LockFamily},

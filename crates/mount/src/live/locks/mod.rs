@@ -13,9 +13,9 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use fuser::{FileHandle, RequestId};
 use parking_lot::Mutex;
 use rankfs_client::{file::Job, machine::LockNews};
+use rankfs_fuse::{FileHandle, RequestId};
 use rankfs_proto::{
     Errno,
     lock::{FileLock, LockFamily, LockMode, WaitMark},

@@ -5,9 +5,9 @@ mod old_stores;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use fuser::FileHandle;
 use rankfs_client::file::CAPABILITIES;
 use rankfs_client::file::File;
+use rankfs_fuse::FileHandle;
 use rankfs_proto::{
     Caller, Core, Errno,
     content::MAX_REWRITTEN,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
     sync::Semaphore,

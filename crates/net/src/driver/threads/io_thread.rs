@@ -17,6 +17,7 @@ use std::{
 };
 
 use rankfs_proto::{Instant, machine::Conn, prefetch::prefetch_shared};
+use rankfs_spinner::{Spin, Spinner};
 use rankfs_store::locks::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::{
@@ -26,11 +27,7 @@ use tokio::{
 };
 
 use super::load::{Meter, Percent, WINDOW};
-use crate::{
-    clock,
-    driver::link::Link,
-    spin::{Spin, Spinner},
-};
+use crate::{clock, driver::link::Link};
 
 const LONGEST_SPIN: Duration = Duration::from_micros(60);
 /// How many connections may have bulk work done between two looks at all the sockets.

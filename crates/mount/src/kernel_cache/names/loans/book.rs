@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use fuser::INodeNo;
 use futures::future::join_all;
 use rankfs_client::{Client, Step, machine::Loan};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Name, access::EXECUTE};
 use rustc_hash::{FxHashMap, FxHashSet};
 

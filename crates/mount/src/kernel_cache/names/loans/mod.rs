@@ -17,9 +17,9 @@ mod walks;
 
 use std::{sync::Arc, time::Duration};
 
-use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
 use rankfs_client::{Client, Step};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Name};
 use tokio::{sync::Notify, time::timeout};
 

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Name};
 use tokio::time::{sleep, timeout};
 

@@ -8,7 +8,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fuser::INodeNo;
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Name};
 use rustc_hash::FxHashSet;
 use tokio::time::sleep;

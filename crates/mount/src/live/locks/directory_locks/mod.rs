@@ -20,8 +20,8 @@ use std::{
     time::Duration,
 };
 
-use fuser::FileHandle;
 use parking_lot::Mutex;
+use rankfs_fuse::FileHandle;
 use rankfs_proto::{Errno, Handle, Ino, lock::LockMode};
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;

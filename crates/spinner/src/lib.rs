@@ -29,7 +29,7 @@ pub struct Spinner {
 }
 
 /// One spin that is under way.
-pub(crate) struct Spin {
+pub struct Spin {
     credit: i32,
     polled_at: Instant,
     deadline: Instant,
@@ -46,7 +46,7 @@ impl Spinner {
         self.spin_with(thread::yield_now, poll)
     }
 
-    pub(crate) fn spin_with<T>(&self, pause: fn(), mut poll: impl FnMut() -> Option<T>) -> Option<T> {
+    pub fn spin_with<T>(&self, pause: fn(), mut poll: impl FnMut() -> Option<T>) -> Option<T> {
         let mut spin = self.begin()?;
         loop {
             let found = poll();
@@ -58,7 +58,7 @@ impl Spinner {
     }
 
     /// None if this wait is to sleep at once.
-    pub(crate) fn begin(&self) -> Option<Spin> {
+    pub fn begin(&self) -> Option<Spin> {
         let credit = self.credit.load(Relaxed);
         if credit < 0 {
             self.credit.store(credit + 1, Relaxed);
@@ -69,7 +69,7 @@ impl Spinner {
     }
 
     /// Call it after each poll. It says whether to poll again, and settles the score when the spin ends.
-    pub(crate) fn goes_on(&self, spin: &mut Spin, found: bool) -> bool {
+    pub fn goes_on(&self, spin: &mut Spin, found: bool) -> bool {
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut spin.polled_at, now);
         let credit = if now >= spin.deadline || gap >= LOST_CORE {

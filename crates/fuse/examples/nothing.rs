@@ -1,17 +1,16 @@
 //! A file system that only keeps names and sizes in memory, and that the kernel may not cache. No mount that
 //! answers for every name is faster, so it is the limit to measure against. It reads requests as rankfs does.
 //!
-//! `cargo run --release --example nothing PATH`, and `fusermount3 -u PATH` to end it.
+//! `cargo run --release -p rankfs-fuse --example nothing PATH`, and `fusermount3 -u PATH` to end it.
 
 use std::{
     ffi::{OsStr, OsString},
-    sync::{LazyLock, OnceLock},
+    sync::LazyLock,
     time::{Duration, UNIX_EPOCH},
 };
 
-use fuser::*;
 use parking_lot::RwLock;
-use rankfs_mount::Readers;
+use rankfs_fuse::*;
 use rustc_hash::FxHashMap;
 
 const SHARDS: usize = 256;
@@ -21,11 +20,6 @@ const NEVER: Duration = Duration::ZERO;
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 /// Only of files that have been written.
 static SIZES: LazyLock<RwLock<FxHashMap<INodeNo, u64>>> = LazyLock::new(RwLock::default);
-static READERS: OnceLock<std::sync::Arc<Readers>> = OnceLock::new();
-
-fn pause(request: &Request) {
-    READERS.get().inspect(|readers| readers.pause(request.pid()));
-}
 
 /// An inode number ends in the mode, and then a bit that is set for a directory.
 struct Nothing {
@@ -48,9 +42,9 @@ impl Nothing {
 
 fn attr(ino: INodeNo) -> FileAttr {
     let kind = if ino.0 % 2 == 1 { FileType::Directory } else { FileType::RegularFile };
-    let [atime, mtime, ctime, crtime] = [UNIX_EPOCH; 4];
+    let [atime, mtime, ctime] = [UNIX_EPOCH; 3];
     let size = SIZES.read().get(&ino).copied().unwrap_or(0);
-    let (blocks, uid, gid, rdev, flags) = (0, 0, 0, 0, 0);
+    let (blocks, uid, gid, rdev) = (0, 0, 0, 0);
     FileAttr {
         ino,
         size,
@@ -58,7 +52,6 @@ fn attr(ino: INodeNo) -> FileAttr {
         atime,
         mtime,
         ctime,
-        crtime,
         kind,
         perm: (ino.0 >> 1) as u16 & 0o7777,
         nlink: 1,
@@ -66,70 +59,59 @@ fn attr(ino: INodeNo) -> FileAttr {
         gid,
         rdev,
         blksize: 4096,
-        flags,
     }
 }
 
 #[rustfmt::skip]
 impl Filesystem for Nothing {
-    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
-        _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
-        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV);
-        Ok(())
+    fn core_of(&self, thread: u32) -> Option<usize> {
+        let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()
     }
 
-    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let found = self.shard(dir).read().get(&(dir, name.to_owned())).copied();
         match found {
             Some(ino) => reply.entry(&NEVER, &attr(ino), Generation(0)),
             None => reply.error(Errno::ENOENT),
         }
-        pause(request);
     }
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(&NEVER, &attr(ino));
-        pause(request);
     }
 
-    fn mkdir(&self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &[SecurityContext],
+    fn mkdir(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode,
              reply: ReplyEntry) {
         reply.entry(&NEVER, &self.make(dir, name, mode, true), Generation(0));
-        pause(request);
     }
 
-    fn create(&self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
-              _: &[SecurityContext], reply: ReplyCreate) {
+    fn create(&self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, reply: ReplyCreate) {
         reply.created(&NEVER, &self.make(dir, name, mode, false), Generation(0), FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
-        pause(request);
     }
 
-    fn setattr(&self, request: &Request, ino: INodeNo, _: SetAttr, file: Option<FileHandle>, _: bool, reply: ReplyAttr) {
-        self.getattr(request, ino, file, reply);
+    fn setattr(&self, _: &Request, ino: INodeNo, _: SetAttr, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&NEVER, &attr(ino));
     }
 
-    fn open(&self, request: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         reply.opened(FileHandle(0), FopenFlags::empty());
-        pause(request);
     }
 
-    fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
+    fn write(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
              _: Option<LockOwner>, reply: ReplyWrite) {
         let end = offset + data.len() as u64;
         SIZES.write().entry(ino).and_modify(|size| *size = end.max(*size)).or_insert(end);
         reply.written(data.len() as u32);
-        pause(request);
     }
 
-    fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
             _: Option<LockOwner>, reply: ReplyData) {
         reply.data(&ZEROS[..attr(ino).size.saturating_sub(offset).min(length.into()) as usize]);
-        pause(request);
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
         reply.ok();
-        pause(request);
     }
 
     /// It walks a whole shard for each page, so it suits only small trees.
@@ -140,24 +122,21 @@ impl Filesystem for Nothing {
         reply.ok();
     }
 
-    fn release(&self, request: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
-               reply: ReplyEmpty) {
+    fn release(&self, _: &Request, _: INodeNo, _: FileHandle, reply: ReplyEmpty) {
         reply.ok();
-        pause(request);
     }
 
-    fn batch_forget(&self, request: &Request, _: &[Forget]) {
-        pause(request);
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        reply.statfs(0, 0, 0, 0, 0, 4096, 255, 4096);
     }
 
-    fn forget(&self, request: &Request, _: INodeNo, _: u64) {
-        pause(request);
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(FileHandle(0), FopenFlags::empty());
     }
 
-    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         self.shard(dir).write().remove(&(dir, name.to_owned()));
         reply.ok();
-        pause(request);
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -167,13 +146,10 @@ impl Filesystem for Nothing {
 
 fn main() -> std::io::Result<()> {
     let path = std::env::args_os().nth(1).ok_or_else(|| std::io::Error::other("usage: nothing PATH"))?;
-    let mut config = Config::default();
-    (config.n_threads, config.clone_fd) = (Some(Readers::wanted()), true);
-    let session = Session::new(
-        Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() },
-        path,
-        &config,
-    )?;
-    _ = READERS.set(Readers::start(&session, Readers::wanted(), true)?);
-    session.run()
+    let config = Config { source: "nothing".into(), subtype: "nothing", ..Config::default() };
+    let flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
+    let terms = Terms { flags, max_transfer: ZEROS.len() as u32, max_pages: 256, max_background: 16 };
+    let connection = Connection::accept(mount(path.as_ref(), &config)?, |_| terms)?;
+    let nothing = Nothing { names: std::array::from_fn(|_| RwLock::default()), made: 1.into() };
+    Session::new(connection, nothing, Staffing::SleepersAndPollers).run()
 }
