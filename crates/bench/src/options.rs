@@ -55,6 +55,9 @@ pub struct Options {
     /// Requests a second from all clients together (calls, if not the library). 0 is a closed loop
     #[arg(long, help_heading = "Sizes")]
     pub rate: Option<u32>,
+    /// For kestrel, further stages after the steady one. Each begins with no arrears
+    #[arg(long, help_heading = "Sizes", value_name = "RATE:SECONDS,...", value_delimiter = ',')]
+    pub then: Vec<Pace>,
     /// How many times a server fails
     #[arg(long, help_heading = "Sizes")]
     pub faults: Option<u32>,
@@ -207,6 +210,25 @@ impl fmt::Display for Target {
             Target::CephFuse => "ceph-fuse",
             Target::Posix(_) => "posix",
         })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// Requests a second. 0 is a closed loop.
+    pub rate: u32,
+    pub seconds: f64,
+}
+
+impl FromStr for Pace {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Pace, Self::Err> {
+        text.split_once(':')
+            .and_then(|(rate, seconds)| {
+                Some(Pace { rate: rate.parse().ok()?, seconds: positive(seconds).ok()? })
+            })
+            .ok_or("give a rate and its seconds, such as 500000:60")
     }
 }
 

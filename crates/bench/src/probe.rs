@@ -16,16 +16,18 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Exp1, Zipf};
-use rankfs_proto::RankId;
+use rankfs_proto::{RankId, SLOW_LOG};
 
 use super::{
     clock::{self, Micros},
     layout::{Layout, Needs, Place},
-    session::{Call, Contents, Node, Reply, Session},
+    session::{Call, CallKind, Contents, Node, Reply, Session},
     tally::{TICK, Tally},
+    worker::orders::Arrears,
 };
 
 const NEVER: Micros = Micros::MAX;
+const LOGGED_FROM: Micros = 1_000_000;
 
 /// What the clients of one process share with its main loop.
 pub struct SharedCounters {
@@ -37,6 +39,8 @@ pub struct SharedCounters {
     pub fault_at: AtomicU64,
     /// For each client, when its unanswered call began.
     calling_since: Vec<AtomicU64>,
+    /// For each client, how late its latest call began.
+    arrears: Vec<AtomicU64>,
 }
 
 impl SharedCounters {
@@ -48,7 +52,15 @@ impl SharedCounters {
             stopping: AtomicBool::new(false),
             fault_at: AtomicU64::new(NEVER),
             calling_since: (0..clients).map(|_| AtomicU64::new(NEVER)).collect(),
+            arrears: (0..clients).map(|_| AtomicU64::new(0)).collect(),
         }
+    }
+
+    pub fn arrears(&self) -> Arrears {
+        self.arrears
+            .iter()
+            .map(|late| Arrears::of_one(late.load(Relaxed)))
+            .fold(Arrears::default(), Arrears::and)
     }
 
     pub fn oldest_call(&self) -> Option<Micros> {
@@ -205,9 +217,12 @@ impl Probe {
     pub async fn make_safe(&mut self, dir: &Place, rank: RankId) -> Result<()> {
         let Start { intended, actual } = self.last_change;
         self.board.calling_since[self.slot].store(actual, Relaxed);
-        let result = self.session.call(Call::Sync(&dir.path)).await;
+        let (call, began) = (Call::Sync(&dir.path), clock::now());
+        let result = self.session.call(call).await;
         let end = clock::now();
+        log_if_slow(call, end - began);
         let mut tally = self.board.tally.lock();
+        tally.waits.entry(CallKind::Sync).or_default().record(end - began);
         tally.safe.record(end - intended);
         tally.note_wait(dir.needs.and(self.last_change_needs), actual, end);
         if actual >= self.board.fault_at.load(Relaxed) {
@@ -234,8 +249,14 @@ impl Probe {
         let is_read = matches!(call, Call::Stat(_) | Call::List(_) | Call::Read(_));
         let hit = is_read && !waited && self.board.sees_hits;
         let end = clock::now();
+        log_if_slow(call, end - start.actual);
+        self.board.arrears[self.slot].store(start.actual - start.intended, Relaxed);
         {
             let mut tally = self.board.tally.lock();
+            if !hit {
+                tally.waits.entry(call.kind()).or_default().record(end - start.actual);
+                tally.arrears.record(start.actual - start.intended);
+            }
             match (hit, is_read) {
                 (true, _) => tally.cache_hits += 1,
                 _ if self.is_for_small_files => tally.small_files.record(end - start.intended),
@@ -280,6 +301,13 @@ impl Probe {
 
     fn interval(&mut self, rate: f64) -> Micros {
         clock::micros(self.rng.sample::<f64, _>(Exp1) / rate)
+    }
+}
+
+/// The library's own line comes just before, and says where the call waited.
+fn log_if_slow(call: Call<'_>, took: Micros) {
+    if took >= LOGGED_FROM {
+        tracing::info!(target: SLOW_LOG, "{call:?} took {:.2} s", clock::seconds(took));
     }
 }
 

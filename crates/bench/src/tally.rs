@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use rankfs_proto::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::{clock::Micros, layout::Needs};
+use super::{clock::Micros, layout::Needs, session::CallKind};
 
 /// The width of a step of the timeline.
 pub const TICK: Micros = 100_000;
@@ -24,6 +24,12 @@ pub struct Tally {
     pub safe: Latencies,
     /// The calls of clients that write and read small files. They are in no other histogram.
     pub small_files: Latencies,
+    /// Each kind of call but cache hits, from its actual start. The histograms above count from the intended one.
+    #[serde(default)]
+    pub waits: BTreeMap<CallKind, Latencies>,
+    /// How much later than intended each call began, because the client's earlier ones were slow.
+    #[serde(default)]
+    pub arrears: Latencies,
     /// Operations that touched a dead client's directories.
     pub inside_dead_grants: u64,
     /// The longest wait, from the actual start of a call.
@@ -64,6 +70,10 @@ impl Tally {
         self.changes.add(&other.changes);
         self.safe.add(&other.safe);
         self.small_files.add(&other.small_files);
+        for (&kind, waits) in &other.waits {
+            self.waits.entry(kind).or_default().add(waits);
+        }
+        self.arrears.add(&other.arrears);
         self.inside_dead_grants += other.inside_dead_grants;
         for (&needs, &wait) in &other.longest {
             raise(&mut self.longest, needs, wait);
@@ -135,7 +145,11 @@ impl Latencies {
         (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1e3)
     }
 
-    fn add(&mut self, other: &Latencies) {
+    pub fn total_s(&self) -> f64 {
+        self.0.mean() * self.count() as f64 / 1e6
+    }
+
+    pub fn add(&mut self, other: &Latencies) {
         self.0.add(&other.0).expect("the histogram grows as needed");
     }
 }

@@ -41,3 +41,6 @@ pub use ids::{Epoch, Handle, Ino, RankId, Resource, TxnId};
 pub use message::Message;
 pub use name::Name;
 pub use time::{Instant, Now, Timestamp};
+
+/// The target of the log's lines about long waits. `RANKFS_LOG=slow=info` shows them in any command.
+pub const SLOW_LOG: &str = "slow";

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Exchanged when a connection opens. Fields are positional, so any change to a message raises it.
-pub const WIRE_VERSION: u16 = 9;
+pub const WIRE_VERSION: u16 = 10;
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,6 +88,7 @@ impl Conductor<'_> {
             ensure!(living.len() > 1, "one mount is to die, so give --mounts 2 or more");
             *doomed = living.split_off(living.len() - 1);
         }
+        let began = clock::now();
         self.pools.push(WorkerPool::start(
             Accesses { living: &living, doomed: &doomed },
             self.layout,
@@ -95,12 +96,14 @@ impl Conductor<'_> {
             self.part,
             workers,
         )?);
+        self.record.add_finish("connect", clock::seconds_since(began));
         let connected = self.pools.iter().map(|pool| pool.clients).sum();
         self.record.clients = self.record.clients.max(connected);
         let pool = PoolId(self.pools.len() - 1);
         self.announce("making their files");
         self.run(pool, Stage::PrepareShared)?;
-        self.run(pool, Stage::Prepare)?;
+        self.begin(pool, Stage::Prepare, None)?;
+        self.time_phase("prepare", |conductor| conductor.join(pool))?;
         Ok(pool)
     }
 
@@ -110,9 +113,16 @@ impl Conductor<'_> {
         self.join_unmeasured(pool)?;
         self.announce("auditing");
         self.begin(pool, Stage::Audit, None)?;
-        self.join_unmeasured(pool)?;
+        self.time_phase("audit", |conductor| conductor.join_unmeasured(pool))?;
         self.pools[pool.0].dismiss();
         self.pools[pool.0].clients = 0;
+        Ok(())
+    }
+
+    fn time_phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let began = clock::now();
+        work(self)?;
+        self.record.add_finish(name, clock::seconds_since(began));
         Ok(())
     }
 

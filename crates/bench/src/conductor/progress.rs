@@ -56,11 +56,13 @@ impl Progress {
             return;
         }
         let line = format!(
-            "{}: {} operations/s, {} clients busy, oldest call {:.1} s, {} wrong",
+            "{}: {} operations/s, {} clients busy, oldest call {:.1} s, {} behind by up to {:.1} s, {} wrong",
             self.doing,
             HumanCount((self.operations as f64 / elapsed) as u64),
             levels.running,
             levels.oldest_call.map_or(0.0, clock::seconds_since),
+            levels.arrears.clients_behind,
+            clock::seconds(levels.arrears.longest),
             self.wrong_answers,
         );
         if terminal {

@@ -172,6 +172,7 @@ impl Conductor<'_> {
             {
                 self.announce(format!("importing {top}"));
                 let (began, bytes) = (clock::now(), self.testbed.import(&top, archive, rank)?);
+                self.record.add_finish("import", clock::seconds_since(began));
                 self.note("import_s", clock::seconds_since(began));
                 self.note("bytes_per_stored_file", bytes as f64 / archive.files as f64);
             }

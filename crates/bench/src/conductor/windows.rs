@@ -96,6 +96,7 @@ impl Conductor<'_> {
             seconds,
             tally: mem::take(&mut self.window),
             usage: self.meter.take(),
+            arrears: self.levels().arrears,
         })
     }
 

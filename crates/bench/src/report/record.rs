@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     clock::Micros,
     tally::{Problems, Tally},
+    worker::orders::Arrears,
 };
 
 /// The name of the window that runs from the first fault to the last recovery.
@@ -33,6 +34,8 @@ pub struct Record {
     pub windows: Vec<Window>,
     pub takeovers: Vec<Takeover>,
     pub facts: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub phases: Vec<Phase>,
     pub problems: Problems,
     pub healthy_servers_deposed: u64,
 }
@@ -68,6 +71,13 @@ impl Record {
         }
     }
 
+    pub fn add_finish(&mut self, name: &str, seconds: f64) {
+        match self.phases.iter_mut().find(|phase| phase.name == name) {
+            Some(phase) => phase.seconds.push(seconds),
+            None => self.phases.push(Phase { name: name.to_owned(), seconds: vec![seconds] }),
+        }
+    }
+
     /// Adds up parts that ran side by side.
     pub fn merge(mut parts: Vec<Record>) -> Result<Record> {
         let mut whole = parts.pop().context("there is nothing to merge")?;
@@ -75,11 +85,14 @@ impl Record {
             let same = (&part.scenario, part.seed) == (&whole.scenario, whole.seed);
             ensure!(same && part.windows.len() == whole.windows.len(), "these are not parts of one run");
             for (window, other) in whole.windows.iter_mut().zip(&part.windows) {
-                let seconds = window.seconds.max(other.seconds);
+                let side_by_side = (window.seconds.max(other.seconds), window.arrears.and(other.arrears));
                 window.append(other);
-                window.seconds = seconds;
+                (window.seconds, window.arrears) = side_by_side;
             }
             whole.facts.extend(part.facts);
+            for Phase { name, seconds } in part.phases {
+                seconds.into_iter().for_each(|seconds| whole.add_finish(&name, seconds));
+            }
             whole.problems.add(&part.problems);
             whole.healthy_servers_deposed += part.healthy_servers_deposed;
         }
@@ -98,6 +111,27 @@ impl Record {
     }
 }
 
+/// How long each part of a run, and so each machine, took over a share of some work.
+#[derive(Serialize, Deserialize)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: Vec<f64>,
+}
+
+impl Phase {
+    /// When half had finished, when 90% had, and when the last had.
+    pub fn finishes(&self) -> [f64; 3] {
+        let mut seconds = self.seconds.clone();
+        seconds.sort_by(f64::total_cmp);
+        [50, 90, 100].map(|percent| {
+            seconds
+                .get((seconds.len() * percent).div_ceil(100).saturating_sub(1))
+                .copied()
+                .unwrap_or_default()
+        })
+    }
+}
+
 /// A stretch of time that was measured.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Window {
@@ -105,12 +139,16 @@ pub struct Window {
     pub seconds: f64,
     pub tally: Tally,
     pub usage: Usage,
+    /// As it ended.
+    #[serde(default)]
+    pub arrears: Arrears,
 }
 
 impl Window {
     fn append(&mut self, other: &Window) {
         self.seconds += other.seconds;
         self.tally.add(&other.tally);
+        self.arrears = other.arrears;
         self.usage.requests += other.usage.requests;
         for (kind, cost) in &other.usage.costs {
             self.usage.note(kind, cost.cpu_s, cost.peak_memory_mib);

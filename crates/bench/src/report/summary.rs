@@ -5,7 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Serialize, Serializer};
 
 use super::record::{Cost, Record, TAKEOVERS, Takeover, Window};
-use crate::{clock, layout::Needs, tally::TICK};
+use crate::{
+    clock,
+    layout::Needs,
+    session::CallKind,
+    tally::{Latencies, TICK},
+};
 
 #[derive(Serialize)]
 pub struct Summary<'a> {
@@ -45,6 +50,16 @@ pub struct Figures {
     pub change_p99_ms: Option<f64>,
     pub safe_p50_ms: Option<f64>,
     pub safe_p99_ms: Option<f64>,
+    /// From a call's actual start. The figures above count from its intended one, and so include arrears.
+    pub wait_p50_ms: Option<f64>,
+    pub wait_p99_ms: Option<f64>,
+    pub longest_wait_s: Option<f64>,
+    pub calls: BTreeMap<CallKind, Waits>,
+    pub arrears_p50_ms: Option<f64>,
+    pub arrears_p99_ms: Option<f64>,
+    /// By over a second, at the end.
+    pub clients_behind: usize,
+    pub longest_arrears_s: f64,
     /// Of the calls that needed that rank alone. It shows the stall from a fault caused from outside.
     pub longest_wait_s_by_rank: Vec<Option<f64>>,
     pub share_inside_dead_grants: f64,
@@ -52,6 +67,16 @@ pub struct Figures {
     /// With standbys, monitors and the object store.
     pub requests_per_cluster_core_s: Option<f64>,
     pub processes: BTreeMap<String, Cost>,
+}
+
+#[derive(Serialize)]
+pub struct Waits {
+    pub count: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub longest_ms: Option<f64>,
+    /// Of all the clients' time.
+    pub share: f64,
 }
 
 /// The worst of each kind of stall, and the phases of the takeover with the longest.
@@ -102,7 +127,7 @@ impl Summary<'_> {
 }
 
 impl Figures {
-    fn of(Window { seconds, tally, usage, .. }: &Window, record: &Record) -> Figures {
+    fn of(Window { seconds, tally, usage, arrears, .. }: &Window, record: &Record) -> Figures {
         let operations = tally.operations();
         let (requests, hits) = match (record.counts_hits, usage.requests) {
             (true, _) => (tally.requests, tally.cache_hits),
@@ -117,8 +142,25 @@ impl Figures {
             (cpu_s > 0.0).then(|| requests as f64 / cpu_s)
         };
         let longest_at = |rank| tally.longest.get(&Needs::rank(rank)).copied().map(clock::seconds);
+        let mut waits = Latencies::default();
+        tally.waits.values().for_each(|kind| waits.add(kind));
+        let of_kind = |waits: &Latencies| Waits {
+            count: waits.count(),
+            p50_ms: waits.quantile_ms(0.5),
+            p99_ms: waits.quantile_ms(0.99),
+            longest_ms: waits.quantile_ms(1.0),
+            share: waits.total_s() / (seconds * record.clients as f64).max(1e-6),
+        };
         Figures {
             seconds: *seconds,
+            wait_p50_ms: waits.quantile_ms(0.5),
+            wait_p99_ms: waits.quantile_ms(0.99),
+            longest_wait_s: tally.longest_where(|_| true).map(clock::seconds),
+            calls: tally.waits.iter().map(|(&kind, waits)| (kind, of_kind(waits))).collect(),
+            arrears_p50_ms: tally.arrears.quantile_ms(0.5),
+            arrears_p99_ms: tally.arrears.quantile_ms(0.99),
+            clients_behind: arrears.clients_behind,
+            longest_arrears_s: clock::seconds(arrears.longest),
             operations_per_s: per_s(operations),
             requests_per_s: per_s(requests),
             cache_hits_per_s: per_s(hits),

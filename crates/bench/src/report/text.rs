@@ -15,6 +15,8 @@ impl Display for Summary<'_> {
         writeln!(f, "{} clients, {} ranks, {pace}, seed {}", self.clients, record.ranks, self.seed)?;
         writeln!(f, "{} cores, with a load of {:.1} beforehand\n", record.cores, record.load_before)?;
         self.write_stages(f)?;
+        self.write_waits(f)?;
+        self.write_phases(f)?;
         write_costs(f, &self.figures)?;
         self.write_takeovers(f)?;
         for (name, &value) in self.facts {
@@ -60,6 +62,39 @@ impl Summary<'_> {
                 latencies(stage.safe_p50_ms, stage.safe_p99_ms),
             ];
             row(name, cells)?;
+        }
+        Ok(())
+    }
+
+    /// At a fixed rate, the stages' latencies include arrears. These do not.
+    fn write_waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (name, stage) in self.stages.iter().filter(|_| self.record.offered_rate.is_some()) {
+            writeln!(
+                f,
+                "\n{name}: calls waited {} ms, and {:.2} s at most. They began {} ms late, and {} clients ended up to {:.1} s behind",
+                latencies(stage.wait_p50_ms, stage.wait_p99_ms),
+                stage.longest_wait_s.unwrap_or_default(),
+                latencies(stage.arrears_p50_ms, stage.arrears_p99_ms),
+                stage.clients_behind,
+                stage.longest_arrears_s,
+            )?;
+            for (kind, waits) in &stage.calls {
+                let (kind, usual) =
+                    (format!("{kind:?}").to_lowercase(), latencies(waits.p50_ms, waits.p99_ms));
+                writeln!(f, "  {kind:7} {usual:>15} ms {:>5.1}% of the clients' time", 100.0 * waits.share)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only for a run in several parts.
+    fn write_phases(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.record.phases.iter().any(|phase| phase.seconds.len() > 1) {
+            writeln!(f, "\n{:16} {:>7} {:>7} {:>7}", "finished after s", "half", "90%", "last")?;
+            for phase in &self.record.phases {
+                let [half, most, last] = phase.finishes();
+                writeln!(f, "{:16} {half:>7.1} {most:>7.1} {last:>7.1}", phase.name)?;
+            }
         }
         Ok(())
     }

@@ -4,8 +4,10 @@ use anyhow::Result;
 
 use super::pipeline;
 use crate::{
+    clock,
     conductor::{Conductor, Outage},
-    workload::{Pipeline, Placement},
+    options::Pace,
+    workload::{Pipeline, Placement, Stage},
 };
 
 pub const CLIENTS: u32 = 12_000;
@@ -18,6 +20,14 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let jobs = pipeline::start(conductor, pipeline, RATE)?;
     warm_up(conductor)?;
     conductor.measure("steady", options.seconds(60.0))?;
+    note_finish(conductor, "steady", options.seconds(60.0));
+    for (number, &Pace { rate, seconds }) in (1..).zip(&options.then) {
+        conductor.finish(jobs)?;
+        conductor.begin(jobs, Stage::Load, (rate > 0).then_some(rate.into()))?;
+        let name = format!("{number}: {rate}/s");
+        conductor.measure(&name, seconds)?;
+        note_finish(conductor, &name, seconds);
+    }
     for _ in 0..options.faults(1) {
         conductor.testbed.restart_missing()?;
         let mut outage = Outage::begin(conductor, "killing", &[rank])?;
@@ -25,6 +35,12 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
         outage.end(conductor)?;
     }
     conductor.audit(jobs)
+}
+
+/// The earliest that this part's slowest client could have done the stage's work.
+fn note_finish(conductor: &mut Conductor, stage: &str, seconds: f64) {
+    let behind = clock::seconds(conductor.levels().arrears.longest);
+    conductor.record.add_finish(stage, seconds + behind);
 }
 
 /// Each subtree begins pinned to a rank of its own, whose one thread then limits it.

@@ -65,6 +65,36 @@ pub enum Call<'a> {
     RemoveSealed(&'a str),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallKind {
+    Stat,
+    List,
+    Read,
+    Create,
+    Link,
+    Rename,
+    Remove,
+    Sync,
+    Seal,
+}
+
+impl Call<'_> {
+    pub fn kind(&self) -> CallKind {
+        match self {
+            Call::Stat(_) => CallKind::Stat,
+            Call::List(_) => CallKind::List,
+            Call::Read(_) => CallKind::Read,
+            Call::Create { .. } | Call::Write { .. } | Call::Mkdir(_) => CallKind::Create,
+            Call::Link { .. } => CallKind::Link,
+            Call::Rename { .. } => CallKind::Rename,
+            Call::Unlink(_) | Call::Rmdir(_) | Call::RemoveSealed(_) => CallKind::Remove,
+            Call::Sync(_) => CallKind::Sync,
+            Call::Seal(_) => CallKind::Seal,
+        }
+    }
+}
+
 /// An error names its call, and should not print these.
 #[derive(Clone, Copy)]
 pub struct Contents<'a>(pub &'a [u8]);

@@ -173,7 +173,12 @@ impl Worker {
         let before = mem::replace(&mut self.reported, total);
         tally.requests = total.requests - before.requests;
         tally.problems.evictions = total.evictions - before.evictions;
-        let levels = Levels { running: self.running.len(), oldest_call, capabilities: total.capabilities };
+        let levels = Levels {
+            running: self.running.len(),
+            oldest_call,
+            capabilities: total.capabilities,
+            arrears: self.board.arrears(),
+        };
         Ok(Report { tally, levels })
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    clock::Micros,
+    clock::{self, Micros},
     layout::Layout,
     session::Access,
     tally::Tally,
@@ -49,6 +49,31 @@ pub struct Levels {
     /// When the oldest unanswered call began.
     pub oldest_call: Option<Micros>,
     pub capabilities: u64,
+    pub arrears: Arrears,
+}
+
+/// How far clients at a fixed rate are behind. Each makes one call at a time, so it falls ever further behind
+/// if its mean wait is longer than its turn, however short the longest is.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Arrears {
+    /// By over a second.
+    pub clients_behind: usize,
+    pub total: Micros,
+    pub longest: Micros,
+}
+
+impl Arrears {
+    pub fn of_one(late: Micros) -> Arrears {
+        Arrears { clients_behind: usize::from(late > clock::micros(1.0)), total: late, longest: late }
+    }
+
+    pub fn and(self, other: Arrears) -> Arrears {
+        Arrears {
+            clients_behind: self.clients_behind + other.clients_behind,
+            total: self.total + other.total,
+            longest: self.longest.max(other.longest),
+        }
+    }
 }
 
 impl Levels {
@@ -57,6 +82,7 @@ impl Levels {
             running: self.running + other.running,
             oldest_call: self.oldest_call.into_iter().chain(other.oldest_call).min(),
             capabilities: self.capabilities + other.capabilities,
+            arrears: self.arrears.and(other.arrears),
         }
     }
 }

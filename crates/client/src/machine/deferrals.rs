@@ -28,6 +28,10 @@ impl Deferrals {
         self.requests.push(request);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
     /// The rank has answered something, so it is making room.
     pub fn note_progress(&mut self) {
         self.rounds = 0;

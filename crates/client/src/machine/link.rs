@@ -162,6 +162,11 @@ impl Link {
         self.heard_at
     }
 
+    /// How long the rank has left a renewal unanswered, with no other word.
+    pub fn silence(&self, now: Instant) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn doubt_at(&self) -> Instant {
         self.doubt_at
     }

@@ -25,7 +25,7 @@
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
 //! | `meter` | counts requests by user and job, and says how long a limited one must wait |
-//! | `waits` | tells the monitors of a call that has waited long |
+//! | `waits`, `slow_calls` | tell the monitors, and the log, of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
 mod appeals;
@@ -60,6 +60,7 @@ mod sequences;
 mod session;
 mod shadows;
 mod shares;
+mod slow_calls;
 mod spares;
 mod stop;
 mod sync_habit;
@@ -196,7 +197,7 @@ impl ClientMachine {
     /// Like an event, it must be followed by a poll.
     pub fn submit(&mut self, now: Now, call: Call, ticket: Ticket, out: &mut Out) {
         self.env.now = now.instant;
-        self.env.waits.begin(ticket, now.instant);
+        self.env.waits.begin(ticket, &call, now.instant);
         self.start(call, ticket);
         out.append(&mut self.env.out);
     }

@@ -10,7 +10,10 @@ use std::{ops::Range, time::Duration};
 use rankfs_proto::{Instant, RankId, control::ClientWait, mark};
 use rustc_hash::FxHashMap;
 
-use super::{ClientMachine, Ticket};
+use super::{
+    Call, ClientMachine, Ticket,
+    slow_calls::{Cause, OpenCall, SlowLog, WATCHED_FROM},
+};
 
 const REPORT_AFTER: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -20,8 +23,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Waits {
-    /// When each open call began, and the rank that it was last sent to.
-    calls: FxHashMap<Ticket, (Instant, Option<RankId>)>,
+    calls: FxHashMap<Ticket, OpenCall>,
+    log: SlowLog,
     /// The latest stretch of time that slow calls have filled, but for short gaps.
     slow_spell: Option<Range<Instant>>,
     outside: Option<(Duration, String)>,
@@ -31,17 +34,18 @@ pub(super) struct Waits {
 }
 
 impl Waits {
-    pub fn begin(&mut self, ticket: Ticket, now: Instant) {
-        self.calls.insert(ticket, (now, None));
+    pub fn begin(&mut self, ticket: Ticket, call: &Call, now: Instant) {
+        self.calls.insert(ticket, OpenCall::new(call, now));
     }
 
     pub fn sent(&mut self, ticket: Ticket, to: RankId) {
-        self.calls.entry(ticket).and_modify(|(_, rank)| *rank = Some(to));
+        self.calls.entry(ticket).and_modify(|call| call.sent(to));
     }
 
     pub fn end(&mut self, ticket: Ticket, now: Instant) {
-        if let Some((began, _)) = self.calls.remove(&ticket) {
-            self.note(began, now);
+        if let Some(call) = self.calls.remove(&ticket) {
+            self.note(call.began, now);
+            self.log.note_end(&call, now);
         }
     }
 
@@ -88,11 +92,12 @@ impl ClientMachine {
     /// Timers fire at least as often as a session is renewed, so a new call needs none of its own.
     pub(super) fn review_waits(&mut self) {
         let now = self.env.now;
+        self.note_causes();
         if now >= self.env.waits.next_review {
             self.env.waits.next_review = now + REPORT_EVERY;
-            let oldest = self.env.waits.calls.values().min().copied();
+            let oldest = self.env.waits.calls.values().map(|call| (call.began, call.rank)).min();
             let late = oldest.filter(|&(began, _)| now - began >= REPORT_AFTER);
-            let own = late.map(|(began, rank)| (now - began, self.cause_of_wait(rank)));
+            let own = late.map(|(began, rank)| (now - began, self.cause_of_wait(rank).to_string()));
             oldest.inspect(|&(began, _)| self.env.waits.note(began, now));
             let spell = self.env.waits.long_spell(now);
             let put_off = self.env.waits.put_off.as_ref().filter(|it| now <= it.end + LONGEST_GAP);
@@ -116,19 +121,27 @@ impl ClientMachine {
         }
     }
 
-    fn cause_of_wait(&self, rank: Option<RankId>) -> String {
+    fn note_causes(&mut self) {
+        let (now, mut calls) = (self.env.now, std::mem::take(&mut self.env.waits.calls));
+        for call in calls.values_mut().filter(|call| now - call.began >= WATCHED_FROM) {
+            call.waits_for(self.cause_of_wait(call.rank), now);
+        }
+        self.env.waits.calls = calls;
+    }
+
+    fn cause_of_wait(&self, rank: Option<RankId>) -> Cause {
         // A sync is sent nowhere, and waits for changes that were.
         let unsafe_changes = || self.sessions.values().find(|session| session.has_changes());
         let Some(session) = rank.map_or_else(unsafe_changes, |rank| self.sessions.get(&rank)) else {
-            return "it has no rank map that says where to send a call".to_owned();
+            return Cause::NoMap;
         };
-        let rank = session.host;
-        if session.link.is_welcomed() {
-            format!("rank {rank} has not answered a call")
-        } else if session.link.is_failing() {
-            format!("it cannot connect to the holder of rank {rank}")
-        } else {
-            format!("the holder of rank {rank} has yet to take its session in")
+        let (rank, link) = (session.host, &session.link);
+        match link.is_welcomed() {
+            true if !session.deferrals.is_empty() => Cause::NoRoom(rank),
+            true if link.silence(self.env.now) >= SLOW_CALL => Cause::Silent(rank),
+            true => Cause::Unanswered(rank),
+            false if link.is_failing() => Cause::Unreachable(rank),
+            false => Cause::NotWelcomed(rank),
         }
     }
 }

@@ -89,6 +89,40 @@ impl LateReplies {
     }
 }
 
+/// The milliseconds that requests have waited at a rank, added up, by what for. They are sampled ten times a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waited {
+    /// For the rank's thread.
+    pub turn: u64,
+    /// For a write to the store.
+    pub journal: u64,
+    /// For a witness, or for the append that proves the holder's lease.
+    pub witness: u64,
+    pub cold_read: u64,
+    /// For a client to give something up, or to come back.
+    pub client: u64,
+    /// For a transaction's lock, or between two tries.
+    pub conflict: u64,
+    pub other_rank: u64,
+    /// For a snapshot, a quarantine or a sweep.
+    pub upkeep: u64,
+}
+
+impl Waited {
+    pub fn by_cause(&self) -> [(&'static str, u64); 8] {
+        [
+            ("turn", self.turn),
+            ("journal", self.journal),
+            ("witness", self.witness),
+            ("cold_read", self.cold_read),
+            ("client", self.client),
+            ("conflict", self.conflict),
+            ("other_rank", self.other_rank),
+            ("upkeep", self.upkeep),
+        ]
+    }
+}
+
 /// Totals count from the start of this epoch; the rest are levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankCounters {
@@ -102,6 +136,9 @@ pub struct RankCounters {
     /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.
     pub late_witnesses_total: u64,
     pub late_replies_total: LateReplies,
+    pub waited_ms_total: Waited,
+    /// How long the rank's thread has been in its turns.
+    pub busy_micros_total: u64,
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,

@@ -38,6 +38,11 @@ impl Lines {
         self.bytes >= MAX_BYTES
     }
 
+    /// How many connections have one.
+    pub fn count(&self) -> usize {
+        self.lines.len()
+    }
+
     pub fn has_one(&self, conn: Conn) -> bool {
         self.lines.contains_key(&conn)
     }

@@ -65,6 +65,14 @@ pub enum Held {
     Background(Box<BackgroundTask>),
 }
 
+/// How many requests have run, and have yet to be answered.
+pub struct WaitingReplies {
+    pub for_journal: usize,
+    pub for_participants: usize,
+    /// Each line counts as one.
+    pub in_lines: usize,
+}
+
 pub struct Outbox {
     links: HashMap<Conn, Link>,
     /// With the record that each waits for, and when it was made.
@@ -221,6 +229,21 @@ impl Outbox {
     /// Takes out what waited for the records up to `durable`, each with the time at which it was made.
     pub fn release(&mut self, durable: Seq) -> Vec<(Instant, Held)> {
         self.held.extract_if(.., |(seq, ..)| *seq <= durable).map(|(_, made, held)| (made, held)).collect()
+    }
+
+    pub fn waiting_replies(&self) -> WaitingReplies {
+        let count = |wanted: fn(&Held) -> bool| self.held.iter().filter(|(.., held)| wanted(held)).count();
+        let deciding = count(|held| matches!(held, Held::Decided(_))).min(self.withheld.len());
+        WaitingReplies {
+            for_journal: deciding + count(|held| matches!(held, Held::Send(_, Message::ToClient(_)))),
+            for_participants: self.withheld.len() - deciding,
+            in_lines: self.lines.count(),
+        }
+    }
+
+    /// When the message was made that has waited longest for its record.
+    pub fn oldest_held(&self) -> Option<Instant> {
+        self.held.iter().map(|&(_, made, _)| made).min()
     }
 
     pub fn withhold(&mut self, request: (SessionNo, RequestId), conn: Option<Conn>) {

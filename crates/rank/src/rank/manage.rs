@@ -120,7 +120,7 @@ impl Rank {
         clients.collect()
     }
 
-    fn waiting_requests(&self) -> impl Iterator<Item = (Wait, &Task)> {
+    pub(super) fn waiting_requests(&self) -> impl Iterator<Item = (Wait, &Task)> {
         let on_peers = self.txns.awaiting_peers().map(|(rank, task)| (Wait::Peer(rank), task));
         let waiting = self.cx.tasks.parked().chain(on_peers);
         waiting.filter(|(_, task)| matches!(task.goal, Goal::Query(_) | Goal::Change(_)))
@@ -138,7 +138,7 @@ impl Rank {
         oldest.filter_map(|(wait, task)| self.describe(wait, task)).collect()
     }
 
-    fn describe(&self, wait: Wait, task: &Task) -> Option<BlockedRequest> {
+    pub(super) fn describe(&self, wait: Wait, task: &Task) -> Option<BlockedRequest> {
         let (session, request) = match &task.goal {
             Goal::Query(query) => (query.session, beginning_of(&query.query)),
             Goal::Change(change) => (change.session, beginning_of(&change.request.change)),

@@ -17,6 +17,7 @@ mod rate_limits;
 mod status;
 mod tasks;
 mod upkeep;
+mod waits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -340,6 +341,7 @@ impl Rank {
         }
         self.next_tick = self.cx.now.instant + TICK;
         self.ticks += 1;
+        self.review_waits(TICK + late.min(PAUSE));
         self.coherence.lapse_revokes(&mut self.cx);
         self.coherence.lapse_recalls(&mut self.cx, |no, now| {
             self.sessions.contact(no, now).map(|(_, silence)| silence)
@@ -470,6 +472,7 @@ impl Machine for Rank {
     }
 
     fn note_turn(&mut self, took: Duration) {
+        self.cx.counters.busy_micros_total += took.as_micros() as u64;
         // A pause of the whole process is no shortage.
         self.background.count_turn(took.min(TICK));
     }

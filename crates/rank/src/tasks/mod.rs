@@ -199,6 +199,11 @@ impl Tasks {
         !self.settling.is_empty() || (serving && !self.ready.is_empty())
     }
 
+    /// How many wait only for their turn.
+    pub fn ready(&self) -> usize {
+        self.ready.len()
+    }
+
     pub fn suspect_orphans(&mut self) {
         self.may_have_orphans = true;
     }

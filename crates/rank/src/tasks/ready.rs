@@ -36,10 +36,12 @@ pub struct ReadyQueue {
     spent: [usize; 3],
     /// Which ran last, and how much of the turn has been charged.
     last: (usize, usize),
+    len: usize,
 }
 
 impl ReadyQueue {
     pub fn push(&mut self, class: Class, task: Box<Task>) {
+        self.len += 1;
         match class {
             Class::Sessions(tenant, user) => self.sessions.push(tenant, user, task),
             Class::Peers(tenant) => self.peers.push(tenant, None, task),
@@ -48,11 +50,12 @@ impl ReadyQueue {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.first.is_empty()
-            && self.sessions.is_empty()
-            && self.peers.is_empty()
-            && self.migration.is_empty()
+        self.len == 0
     }
 
     /// One task can fill a turn, so the shares must even out over several.
@@ -81,10 +84,11 @@ impl ReadyQueue {
     pub fn pop(&mut self) -> Option<Box<Task>> {
         let class = self.waiting().min_by_key(|&class| self.spent[class]);
         self.last.0 = class.unwrap_or_default();
-        match class? {
+        let task = match class? {
             PEERS => self.first.pop_front().or_else(|| self.peers.pop()),
             SESSIONS => self.sessions.pop(),
             _ => self.migration.pop_front(),
-        }
+        };
+        task.inspect(|_| self.len -= 1)
     }
 }

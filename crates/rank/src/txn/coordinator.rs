@@ -40,6 +40,7 @@ pub struct Unfinished {
     unapplied: Vec<RankId>,
     /// Taken when its result is released.
     request: Option<(SessionNo, RequestId)>,
+    announced_at: Instant,
 }
 
 /// No lock covers a session's block ids, so while a transaction is open its client could release them, or give them to
@@ -243,8 +244,21 @@ impl Transactions {
             }
         }
         participants.iter().for_each(|&rank| self.tell_commit(cx, rank, txn));
-        self.unfinished
-            .insert(txn, Unfinished { unapplied: participants.clone(), ranks: participants, request });
+        self.unfinished.insert(
+            txn,
+            Unfinished {
+                unapplied: participants.clone(),
+                ranks: participants,
+                request,
+                announced_at: cx.now.instant,
+            },
+        );
+    }
+
+    /// The commit whose result has been withheld longest: since when, and a rank that has yet to apply it.
+    pub fn oldest_unapplied(&self) -> Option<(Instant, TxnId, RankId)> {
+        let awaited = self.unfinished.iter().filter(|(_, it)| it.request.is_some());
+        awaited.filter_map(|(&txn, it)| Some((it.announced_at, txn, *it.unapplied.first()?))).min()
     }
 
     fn release_result(&mut self, cx: &mut Context, (session, id): (SessionNo, RequestId)) {

@@ -151,10 +151,10 @@ impl Cli {
     }
 
     pub fn run(self) -> Result<()> {
-        start_logging(if matches!(self.command, Command::Mon(_) | Command::Server(_)) {
-            "info"
-        } else {
-            "warn"
+        start_logging(match self.command {
+            Command::Mon(_) | Command::Server(_) => "info",
+            Command::Mount(_) => "warn,slow=info",
+            _ => "warn",
         });
         let dir = self.cluster.as_deref().unwrap_or(Path::new(".rankfs"));
         match self.command {

@@ -15,6 +15,7 @@ use rankfs_proto::{
 };
 
 type Labels = Vec<(&'static str, String)>;
+type Seconds = Family<Labels, Counter<f64, AtomicU64>>;
 /// A name, its help, and where its value is.
 type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
 
@@ -90,6 +91,16 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
         }
     }
     registry.register("late_replies", "Changes that were answered only when safe, by the reason", late);
+    let (waited, busy) = <(Seconds, Seconds)>::default();
+    for (info, report) in reports() {
+        for (cause, millis) in report.counters.waited_ms_total.by_cause() {
+            let labels = [label(info), vec![("cause", cause.to_owned())]].concat();
+            waited.get_or_create(&labels).inc_by(millis as f64 / 1e3);
+        }
+        busy.get_or_create(&label(info)).inc_by(report.counters.busy_micros_total as f64 / 1e6);
+    }
+    registry.register("waited_seconds", "How long all requests together have waited, by what for", waited);
+    registry.register("busy_seconds", "How long the rank's one thread has worked", busy);
     for &(name, help, value) in LEVELS {
         gauge(
             registry,
