@@ -13,6 +13,7 @@ use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 
 use crate::{
     Failure, Result, count,
+    exit::Listing,
     files::Descriptors,
     interruptions::{without_cancellation, without_signals},
     pointers::{Out, Text, empty_statvfs, given},
@@ -29,6 +30,7 @@ pub struct Rankfs {
     paths: Mutex<Paths>,
     /// The process that connected. A forked child has none of the threads that serve this client.
     process: u32,
+    _listing: Listing,
 }
 
 impl Rankfs {
@@ -94,8 +96,8 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         let process = std::process::id();
         let caller = Caller { process_group: Some(process), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
-        let descriptors = Descriptors::default();
-        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))
+        let (descriptors, _listing) = (Descriptors::default(), Listing::new(&client, &files));
+        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process, _listing })))
     })
 }
 

@@ -5,6 +5,7 @@
 mod attributes;
 mod client;
 mod directories;
+mod exit;
 mod files;
 mod interruptions;
 mod names;
@@ -32,7 +33,10 @@ impl From<rankfs_client::Error> for Failure {
 fn count(call: impl Future<Output = Result<u64>>) -> i64 {
     match interruptions::without_cancellation(|| threads::run(call)) {
         Ok(count) => count as i64,
-        Err(Failure(errno)) => -i64::from(errno),
+        Err(Failure(errno)) => {
+            exit::hold_if_exiting();
+            -i64::from(errno)
+        }
     }
 }
 

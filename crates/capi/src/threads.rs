@@ -128,6 +128,10 @@ fn make_thread_variables(background: &Handle) {
     _ = (rand::rng(), Breach::NoRevoke.planted(), crate::client::CONNECT_ERROR.with(|_| ()));
 }
 
+pub fn spawn(work: impl Future<Output = ()> + Send + 'static) {
+    BACKGROUND.get().spawn(work);
+}
+
 /// A client's sockets are read by the thread that connected it.
 pub async fn on_next_reader<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     READERS.get().next().spawn(work).await.expect("the readers never stop")

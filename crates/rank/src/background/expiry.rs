@@ -101,6 +101,12 @@ impl Expiry {
         self.running.as_mut()?.census.as_mut()
     }
 
+    /// A command waits for each batch's census, and the next would wait for whoever is silent by then.
+    pub(super) fn waits_for(&self, no: SessionNo) -> bool {
+        let census = self.running.as_ref().and_then(|running| running.census.as_ref());
+        census.is_some_and(|census| census.place_of(no).is_some())
+    }
+
     /// Whether the files that wait to be purged are likely to be an expiry's. Nobody is in a hurry for those.
     pub fn is_recent(&self, now: Instant) -> bool {
         self.last_step_at.is_some_and(|last| now < last + ECHO)

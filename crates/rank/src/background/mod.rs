@@ -239,7 +239,7 @@ impl Background {
         let writers_wait = cx.db.is_full_for_writes() || (lacks_room && self.purge.waits_for(no));
         // No job fails with a command's eviction, so even deleted files need not wait long for one.
         let purge_waits = cx.db.ledger().commands.contains(&no) && self.purge.waits_for(no);
-        seal_waits || writers_wait || purge_waits || self.drain.is_closed()
+        seal_waits || self.expiry.waits_for(no) || writers_wait || purge_waits || self.drain.is_closed()
     }
 
     /// A session that has ended has nothing open.

@@ -2,7 +2,7 @@
 //!
 //! A client that has been silent for `EVICT_AFTER` may be dead, or may only be cut off, with jobs that an eviction would
 //! fail. So it is evicted then only for somebody's sake. This file lists all for whose sake it is: a request that meets its
-//! lock or its intents, a seal, a snapshot, a drain, and writers who need the room of deleted files or of its
+//! lock or its intents, a seal, a snapshot, a drain, `find --delete`, an import that replaces files, and writers who need the room of deleted files or of its
 //! uploads. Freeing those is otherwise in no hurry, and on a busy cluster would be a reason at all times.
 
 use std::time::Duration;

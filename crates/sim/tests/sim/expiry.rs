@@ -361,6 +361,16 @@ fn nothing_goes_while_a_client_is_silent_nor_after_the_command_has_gone() {
 }
 
 #[test]
+fn a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted() {
+    let mut play = Play::new(0);
+    let (scanned_at, found) = (play.wall(), play.scan());
+    let (_dead, began) = (play.scene.cut_off(A), play.scene.now());
+    play.remove(scanned_at, &found[2..3]);
+    let waited = play.scene.now() - began;
+    assert!((seconds(40)..seconds(60)).contains(&waited), "it waited {waited:?}");
+}
+
+#[test]
 pub fn a_file_stays_whose_user_can_no_longer_say_so() {
     for way in ["leaves", "is evicted", "forgets"] {
         let mut play = Play::new(0);

@@ -1,0 +1,61 @@
+"""Long waits say what they were for, and a program that has ended causes none."""
+
+import fcntl, os, signal, subprocess, sys, threading, time
+
+from rig import case, fails
+
+LOCK_AND_EXIT = """
+import ctypes, fcntl, os, sys
+library, fs = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p()
+assert library.rankfs_connect(sys.argv[2].encode(), None, ctypes.byref(fs)) == 0
+assert library.rankfs_flock(fs, library.rankfs_open(fs, b"/lock", os.O_RDWR, 0), fcntl.LOCK_EX) == 0
+"""
+
+
+def appears(words, log):
+    until = time.monotonic() + 60
+    while words not in log.read_text() and time.monotonic() < until:
+        time.sleep(0.05)
+    return words in log.read_text()
+
+
+@case("G2340")
+def a_program_that_exits_without_disconnecting_leaves_no_lock(cluster, a, _):
+    (a / "lock").touch()
+    library = cluster.binary.parent / "librankfs.so"
+    subprocess.run([sys.executable, "-c", LOCK_AND_EXIT, library, cluster.folder / "cluster"], check=True)
+    until = time.monotonic() + 20
+    with open(a / "lock") as file:
+        while is_held := fails(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            if time.monotonic() > until:
+                break
+            time.sleep(0.1)
+    return not is_held, f"its lock is still held: {is_held}"
+
+
+@case("G630")
+def a_slow_call_is_explained_in_its_mounts_log(cluster, a, _):
+    for rank in (0, 1):
+        (a / f"d{rank}").mkdir()
+        assert cluster.run("pin", f"/d{rank}", rank).returncode == 0
+    (a / "d1/reference").touch()
+    log, place = cluster.folder / "mount.log", cluster.folder / "logged"
+    place.mkdir()
+    with open(log, "w") as errors:
+        cluster.mounts[place] = subprocess.Popen([*cluster.command, "mount", "--foreground", place], stderr=errors)
+    while not place.is_mount():
+        time.sleep(0.05)
+    status = cluster.status()
+    # With the monitors stopped too, no standby ends the wait.
+    stopped = [it["pid"] for it in status["monitors"]] + [status["ranks"][1]["pid"]]
+    for pid in stopped:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        job = threading.Thread(target=os.rename, args=(place / "d1/reference", place / "d0/staged"))
+        job.start()
+        time.sleep(3)
+    finally:
+        for pid in reversed(stopped):
+            os.kill(pid, signal.SIGCONT)
+    job.join()
+    return appears(" s at rank 1; at ", log), log.read_text()[-300:]
