@@ -47,6 +47,9 @@ pub struct Tally {
     pub generator_pause: Micros,
     /// As the client library counts them. Other clients cannot say.
     pub requests: u64,
+    /// Those of them that went to other ranks because a directory's own was slow.
+    #[serde(default)]
+    pub shadow_queries: u64,
     pub problems: Problems,
 }
 
@@ -90,6 +93,7 @@ impl Tally {
         self.last_finish = self.last_finish.max(other.last_finish);
         self.generator_pause = self.generator_pause.max(other.generator_pause);
         self.requests += other.requests;
+        self.shadow_queries += other.shadow_queries;
         self.problems.add(&other.problems);
     }
 }

@@ -41,6 +41,7 @@ pub struct Figures {
     /// What jobs got done, cache hits included. This is the figure to compare between file systems.
     pub operations_per_s: f64,
     pub requests_per_s: f64,
+    pub shadow_queries_per_s: f64,
     /// Only the library knows its hits. For other clients this is operations less requests.
     pub cache_hits_per_s: f64,
     pub safe_replies_per_s: f64,
@@ -163,6 +164,7 @@ impl Figures {
             longest_arrears_s: clock::seconds(arrears.longest),
             operations_per_s: per_s(operations),
             requests_per_s: per_s(requests),
+            shadow_queries_per_s: per_s(tally.shadow_queries),
             cache_hits_per_s: per_s(hits),
             safe_replies_per_s: per_s(tally.safe.count()),
             read_p50_ms: tally.reads.quantile_ms(0.5),

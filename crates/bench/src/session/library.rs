@@ -84,6 +84,7 @@ impl Library {
         let stats = self.0.client().stats();
         Counters {
             requests: stats.requests_sent,
+            shadow_queries: stats.shadow_queries,
             evictions: stats.evictions,
             capabilities: stats.capabilities,
         }

@@ -128,6 +128,7 @@ pub struct Node {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     pub requests: u64,
+    pub shadow_queries: u64,
     pub evictions: u64,
     pub capabilities: u64,
 }

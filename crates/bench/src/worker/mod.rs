@@ -164,6 +164,7 @@ impl Worker {
         let mut total = Counters::default();
         for counters in self.sessions.iter().filter_map(|session| session.counters()) {
             total.requests += counters.requests;
+            total.shadow_queries += counters.shadow_queries;
             total.evictions += counters.evictions;
             total.capabilities += counters.capabilities;
         }
@@ -172,6 +173,7 @@ impl Worker {
         let mut tally = mem::take(&mut *self.board.tally.lock());
         let before = mem::replace(&mut self.reported, total);
         tally.requests = total.requests - before.requests;
+        tally.shadow_queries = total.shadow_queries - before.shadow_queries;
         tally.problems.evictions = total.evictions - before.evictions;
         let levels = Levels {
             running: self.running.len(),

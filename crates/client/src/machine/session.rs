@@ -149,7 +149,7 @@ impl Session {
 
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
-        if !matches!(asked.purpose, Purpose::Search(_)) {
+        if !matches!(asked.purpose, Purpose::Search(_) | Purpose::Shadow) {
             env.waits.sent(asked.ticket, self.id.rank);
         }
         env.seen.note(asked.query.subject());
