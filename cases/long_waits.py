@@ -1,6 +1,12 @@
 """Long waits say what they were for, and a program that has ended causes none."""
 
-import fcntl, os, signal, subprocess, sys, threading, time
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
 
 from rig import case, fails
 
