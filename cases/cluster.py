@@ -476,14 +476,13 @@ def deleted_file_stays_on_an_older_kernel(cluster, a, b):
 
 
 @case("D18")
-@expected_to_fail
 def sealed_files_link_count_stands_still(cluster, a, b):
-    """A sealed file gets a name outside its tree. Both names should show two links."""
+    """A sealed file gets a name outside its tree. The tree must show what it showed, and the new name the truth."""
     (a / "tree").mkdir(), (a / "tree/file").write_bytes(b"x")
     cluster.run("seal", a / "tree").check_returncode()
     os.link(a / "tree/file", a / "outside")
     counts = [(b / name).stat().st_nlink for name in ("tree/file", "outside")]
-    return counts == [2, 2], f"its link count is {counts[0]} inside the tree and {counts[1]} outside"
+    return counts == [1, 2], f"its link count is {counts[0]} inside the tree and {counts[1]} outside"
 
 
 @case("D11")

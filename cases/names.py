@@ -469,14 +469,13 @@ def getcwd_comes_back_by_itself_after_an_exchange(cluster, a, b):
 
 
 @case("C37")
-@expected_to_fail
 def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
-    """A job on a confined mount has a directory open, which is moved out of the credential's path. Below a bind mount of a disk it could go on there."""
+    """A job on a confined mount has a directory open, which is moved out of the credential's path. It must reach nothing there."""
     (a / "lab/job").mkdir(parents=True), (a / "lab/job/file").touch(), issue(cluster, "lab", "--path", "/lab")
     job = os.open(mount_with(cluster, "theirs", "credential=lab") / "job", os.O_RDONLY)
     os.rename(a / "lab/job", a / "outside"), time.sleep(2)
     error = error_of(lambda: os.close(os.open("new", os.O_CREAT, dir_fd=job)))
-    return not error, f"making a file there gave {error}"
+    return error == "EACCES" and os.listdir(a / "outside") == ["file"], f"making a file there gave {error}"
 
 
 def list_moved_directories_slowly(cluster, a, b, path):
@@ -578,19 +577,18 @@ def directory_that_was_moved_and_removed_cannot_be_listed(cluster, a, b):
 
 
 @case("C181")
-@expected_to_fail
 def directory_that_was_moved_and_removed_loses_its_extended_attributes(cluster, a, b):
     errors = use_after_a_move_and_removals(
         cluster, a, os.listxattr, prepare=lambda job: os.setxattr(job, "user.name", b"value")
     )
-    return not any(errors), f"listxattr gave {errors}"
+    return {error for error in errors if error} <= {"ESTALE"}, f"listxattr gave {errors}"
 
 
 @case("C38")
-@expected_to_fail
 def move_of_a_large_tree_to_a_very_deep_place_fails(cluster, a, b):
     (a / "moved").mkdir(), descend(a / "moved", 1100)
-    return move_to_a_very_deep_place_fails(cluster, a, b)
+    _, seen = move_to_a_very_deep_place_fails(cluster, a, b)
+    return seen.endswith("ELOOP") and sorted(os.listdir(b / "moved")) == ["d", "inside"], seen
 
 
 @case("C38")

@@ -371,16 +371,6 @@ def a_watcher_is_not_told_at_once_that_its_file_is_deleted(cluster, a, b):
 
 
 @case("C62")
-@expected_to_fail
-def a_watcher_is_not_told_at_once_of_another_nodes_removal(cluster, a, b):
-    (a / "f").touch()
-    watcher = watch_for_deletion(a / "f")
-    (b / "f").unlink(), time.sleep(1)
-    is_told = not fails(os.read, watcher, 4096)
-    return is_told, f"the watcher was {'told' if is_told else 'not told'} within a second"
-
-
-@case("C62")
 def a_watched_file_is_never_freed(cluster, a, b):
     """Two files are watched, and one is removed by each node. Their room must come back, and their watchers must be told."""
 

@@ -46,3 +46,5 @@ A non-author attacked it for about 25 minutes on real processes, against tmpfs, 
   Pauses, an eviction and killed jobs. Files without a name beside quotas, a seal, a backup, a removed directory and a confined credential.
 - **Capabilities,** in 1,176 combinations on each kind of mount: Linux asks `CAP_FOWNER` to map only the owner, where we want the group too. `CAP_CHOWN` alone may give away a set-user-id file here, which loses the bit. Nothing else was allowed that tmpfs refuses.
 - **Still refused:** a name whose hard link was in the layer beforehand, once that is removed; and `RENAME_WHITEOUT` with `RENAME_NOREPLACE`.
+
+Writable overlays were later refused, and their code deleted ([487](487-refusing-what-cannot-be-kept.md)).

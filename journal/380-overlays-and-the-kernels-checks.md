@@ -22,3 +22,5 @@ One `setfacl` that made a long series of changes in an overlay took 3.02, 1.87 a
 | **Turn them on where stacks can be read, and refuse the rest** | Chosen |
 
 Users' own mounts still have no such checks, so the tests must go on covering that way with several users. They share one mount through the planted breach `NoKernelChecks`, which a release build lacks.
+
+Writable overlays were later refused, and their code deleted ([487](487-refusing-what-cannot-be-kept.md)).

@@ -1,6 +1,6 @@
 # A1328. A purge takes a file that is held only by `O_PATH` or a bind mount
 
-State: partly mended
+State: closed: the rest is no wrong answer
 
 **Found by.** It was known, and only documented.
 
@@ -21,3 +21,5 @@ The cases of A650 and C1341 had used this bug to stage a holder that a purge doe
 
 **Tried and failed.** [Sparing all that the kernel has](bug-A1328-spare-all-that-is-cached.patch) makes that case pass. But one `stat` then kept a file from every purge for the minute that the cases wait. And a second import failed, since it may not replace a file that is in use. So on Debian 12 neither would do its job on a tree that anybody had listed.
 A remount makes the kernel drop all unused entries. It was not built: it syncs the whole mount while it holds the superblock's lock, for as long as any rank is down.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

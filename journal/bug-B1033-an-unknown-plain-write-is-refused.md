@@ -1,6 +1,6 @@
 # B1033. An untraced caller's plain write gives EINTR after another node's
 
-State: open
+State: mended
 
 **How it showed.** It came with the mend of [B5](bug-B5-append-by-flag-overwrites.md). `echo mine > status` failed if another node wrote the file between its `open` and its `write`. Neither bash nor the C library's streams repeat the call.
 
@@ -17,3 +17,5 @@ State: open
 **Why a lease on the file's end would not end it.** That would give a kernel the new size before another node's write returns. But two kernels can each pick the same offset before either sends a request, and no answer moves an offset. The loser's request is then the same for a plain write and for an append by flag, which need different places. So a lease would only narrow this, [B5](bug-B5-append-by-flag-overwrites.md)'s rest and [B88](bug-B88-the-position-after-an-append.md) to calls that overlap, and to silent nodes. It was not built.
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+**The rest has ended.** A mount that cannot trace no longer starts ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). io_uring still gets EAGAIN, which is part of B5.

@@ -19,3 +19,5 @@ changes nothing (`mount/src/kernel/truncations.rs`).
 **Review.** Someone who did not write it found that an unseen caller's look can also be left over, and then lets the kernel's own truncation through: [B33](bug-B33-an-old-look-lets-a-write-truncate.md).
 
 **Its rest** is [C1034](bug-C1034-an-untraced-truncation-gives-einval.md), and gives EINTR now.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

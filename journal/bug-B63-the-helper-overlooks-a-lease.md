@@ -21,3 +21,5 @@ that takes and gives up other locks, the lease was broken in three runs of three
 **It is wider than in `938540b6`.** Since [B1024](bug-B1024-stores-are-not-seen-in-5-s.md) and B1042, the helper opens each file every 5 s that has pages and is open for reading and writing. So a mount that cannot see a write lease now breaks it even if the job maps nothing and calls nothing.
 `a_hidden_lease_on_a_file_that_nobody_maps_is_kept` passes on that release, and is expected to fail. Such a mount can see neither the lease nor a mapping, so it must open all those files or none. With none, the stores of all its jobs would stay unseen for 30 s or more, which is worse: any other `open` breaks a lease too.
 An opening that the helper made beforehand, for neither reading nor writing, might serve without barring a lease. That would keep a descriptor for each such file, and was not built.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.

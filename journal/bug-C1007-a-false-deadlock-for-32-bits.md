@@ -1,6 +1,6 @@
 # C1007. A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`
 
-State: partly mended
+State: mended
 
 **How it showed.** Two of its threads waited crosswise, and a third was about to unlock.
 
@@ -15,3 +15,5 @@ State: partly mended
 **Cost.** None.
 
 **What is left.** `descriptions_locks_of_an_unseen_job_give_no_deadlock` shows the untraced rest, and is expected to fail.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

@@ -1,6 +1,6 @@
 # C1030. A cached `read` does not wait for a directory's `flock`
 
-State: open
+State: a limit of FUSE
 
 **How it showed.** Two nodes had a counter open. Each locked its directory, read, wrote and synced. The counter ended at 1.
 
@@ -18,3 +18,5 @@ But the kernel then drops a file's pages whenever its mtime moves, and `a_direct
 **Test.** `a_cached_read_does_not_wait_for_a_directorys_lock` is expected to fail.
 
 **Cost.** None.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

@@ -1,6 +1,6 @@
 # C1034. An untraced `ftruncate` gives EINVAL while another node resizes the file
 
-State: partly mended
+State: mended
 
 **How it showed.** It came with the mend of [B86](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md). About one call in a hundred fails, if another node resizes the file in a loop and its own node reads it. Nothing is changed, and the call can be repeated.
 
@@ -15,3 +15,5 @@ State: partly mended
 **Test.** `an_untraced_ftruncate_never_gives_einval` had 7 in 538 without the mend. `an_untraced_ftruncate_needs_no_repeat` is expected to fail. It is a race, and is run by hand.
 
 **Cost.** None.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

@@ -1,6 +1,6 @@
 # C14. An `flock` on a directory does not exclude other mounts
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** Two mounts both held an exclusive `flock` on one directory, and jobs that counted under it lost updates. One mount granted two, after another node had moved a directory above it.
 
@@ -39,3 +39,5 @@ That price could have been borne. But `open_directories_keep_to_their_share_of_m
 
 **A mend for `opendir` that stays.** Such an opening is now watched until its first listing, as any other is ([435](435-watching-listings.md)). `a_lock_through_opendir_excludes_other_nodes` fails without that. It is not watched on a mount that may not trace, or if its process has 16 others that it has yet to list. One read of `/proc/locks` would be no cheaper, and not safe: that entry has the figures.
 `fcntl` needs no mend: a directory cannot be opened for writing, so it can have only read locks, which exclude nothing. Sealed directories and unseen callers are still not watched.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

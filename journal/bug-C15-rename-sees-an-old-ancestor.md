@@ -1,6 +1,6 @@
 # C15. A legal rename fails after another node's move of an ancestor
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** A process had `outer/inner` open, and another node moved `inner` out. Moving `outer` into that descriptor then gave EINVAL.
 
@@ -26,3 +26,7 @@ While the kernel has a directory twice, a rename of it into its own subtree that
 **Review.** Somebody else killed rank 0, and then a rank in the middle, for two minutes with no standby, and stopped rank 0 for one. Jobs that used relative paths on a healthy rank, busy or idle until then, got no error and waited no longer than one that used whole paths: 1.3 s at most, on a loaded machine. `relative_paths_go_on_while_the_ranks_above_are_down` keeps that. A job whose directory had been moved from or to the dead rank waited 5 s once, and by the code does so again every ten minutes. 300 relative paths cost under ten requests, on a squashed or a confined mount too. An alias is not listed, and a closed parent closes it. But it could be forged ([C40](bug-C40-an-alias-moves-a-strangers-directory.md)), and changes missed it ([C42](bug-C42-changes-of-an-alias-miss-its-directory.md)). It means nothing on another node, as the old path did not. pjdfstest passed its 8,798 tests afterwards.
 
 **Checked in the kernel's source.** `getcwd` calls only `d_unlinked` and `prepend_path`, and `fuse_notify` has no notice that moves an entry.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

@@ -1,6 +1,6 @@
 # C160. A slow walk through two directories that have moved gives ESTALE
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** In seed 157040 of [journal 157](157-an-outside-check-after-the-third-mends.md), a read of a file by its path waited 1.4 s for a takeover, and gave ESTALE. Another client had just moved two directories on that path, and given two of them new owners.
 Seed 157015 had the same after a move and a wait of 1.8 s, but its mount was evicted too.
@@ -26,3 +26,5 @@ No ESTALE came in 6 runs after that, but none did in 6 of the old program beside
 At `52e42752` no ESTALE came in 32 more runs of these cases and C83's, 16 of them with the new owner, at a load of 130 to 190. So there was nothing to trace.
 
 **Checked in the kernel's source.** `__d_unalias` uses `mutex_trylock` and `inode_trylock_shared`, and gives ESTALE if either fails.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

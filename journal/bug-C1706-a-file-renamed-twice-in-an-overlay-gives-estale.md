@@ -1,6 +1,6 @@
 # C1706. A file that is renamed twice in an overlay gives ESTALE for good
 
-State: partly mended
+State: mended
 
 **Found by.** A tester (a model), on real processes.
 
@@ -19,3 +19,5 @@ In [the patch](bug-C1706-remember-renames-for-a-minute.patch), a look-up notes w
 **Cost.** A look at the stack for each rename of a file, once there has been a writable overlay.
 
 **Test.** The case `a_file_that_is_renamed_twice_in_an_overlay_stays_readable`, which fails without the first mend. `a_file_that_is_renamed_twice_in_an_overlay_stays_readable_through_a_pause` is expected to fail. It lost 12 files of 15 without the patch, and none with it.
+
+**The rest has ended.** The kernel's overlay can no longer have its writable layer on a mount ([487](487-refusing-what-cannot-be-kept.md)). `cases/overlays.py` shows that refusal, and that `fuse-overlayfs` works.

@@ -1,6 +1,6 @@
 # C180. `getcwd` names a moved directory that its own node has removed
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** In a review of [C95](bug-C95-rmdir-of-a-moved-directory-gives-estale.md), whose mend brought it. Another node moved a job's directory to another parent, and the job's node removed it there. `getcwd` then gave the path from before the move, even after the job had used a relative path. Before that mend it gave ENOENT. Making a name inside gives ENOENT, as it should.
 
@@ -16,3 +16,5 @@ It also does so when a job uses a relative path in a directory that any node has
 **Cost.** One more look-up for each `rmdir`, mostly from the client's cache. Not measured.
 
 **Review.** On real processes, both cases fail on the old program and pass on the new. By reading, the notice goes only to a parent that has been removed, so it cannot drop a living name. Nothing else was tried.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

@@ -1,6 +1,6 @@
 # C181. `listxattr` and `getxattr` give ESTALE in a removed working directory
 
-State: partly mended
+State: closed: the rest is no wrong answer
 
 **How it showed.** Another node removed a job's working directory. Once that was purged, both calls on `.` gave ESTALE.
 That may be the one ESTALE in the review of [C42](bug-C42-changes-of-an-alias-miss-its-directory.md), of which no record was kept.
@@ -28,3 +28,5 @@ Nothing would end that but a lack of memory or the unmount, so it was undone. Th
 **Review.** On real processes, the case fails on the old program and passes on the new. No living directory lost its extended attribute in the trials of [C82](bug-C82-confined-mount-loses-a-removed-directory.md).
 
 **Checked in the kernel's source.** The kernel does not force this one. It is a clear error for a directory that has gone, and stays because the mend above kept such directories from being purged.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

@@ -1,6 +1,6 @@
 # C186. Calls that the kernel answers alone still find an old name
 
-State: mended, but for a limit
+State: a limit of FUSE
 
 **How it showed.** Staged as [C184](bug-C184-an-old-name-works-during-a-rename.md) is, `statx` succeeded by the old name with `AT_STATX_DONT_SYNC`, or with a mask of only `STATX_MNT_ID`. `truncate` and an `open` for writing of a directory gave EISDIR, and `chdir` and `O_DIRECTORY` of a file ENOTDIR. All should give ENOENT.
 
@@ -22,3 +22,5 @@ such a call the truth (`mount/src/process/paths.rs`). `a_trailing_slash_finds_an
 **Review.** On real processes, both cases fail before the mend and pass with it. C184's case makes the same calls and demands the same as before. Of 22 more calls, 19 gave ENOENT. As the mend was at `7c23973`, `stat`, `open` and `chmod` of a file's old name with a trailing slash still gave ENOTDIR, as on the old program.
 
 **Checked in the kernel's source.** `fuse_dentry_revalidate` leaves two answers: the old entry, which gives ENOTDIR, or its loss, which is C63. An attack on the mend found [C440](bug-C440-a-stranger-is-refused-at-an-old-name.md).
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

@@ -1,6 +1,6 @@
 # C30. `access` says yes to what an `open` refuses
 
-State: partly mended
+State: mended
 
 **How it showed.** With `default_permissions`, which is now root's default, `access` goes by the mode alone. So it allows writing to a sealed file or under a read-only credential, and anything to a squashed root. The `open` is still refused.
 
@@ -31,3 +31,5 @@ A tree's own mount and a read-only mount pay nothing unless they squash root, an
 **Review.** Somebody else stopped every daemon, and used a warm sealed tree from inside on a writable mount. `stat`, `access`, an absent name, a listing, a read and a program's start all went on, since the mount answers from memory. So the mend costs only speed there.
 They found that it broke overlays ([C96](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md)), and that a squashed root was still told that it may read any sealed file. That is now refused on a writable mount, which `access_allows_a_squashed_root_to_read_a_sealed_file` tests.
 The query was tried on real processes too. Its two cases and that of the read-only mount fail on the old program and pass on the new. `access` was right for a sealed file by a name on another rank, through `/proc/self/fd`, with an empty path and on a confined mount. It was also right from a directory entered before its seal, for pipes, and for links and `..` that lead out, with and without `default_permissions`.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

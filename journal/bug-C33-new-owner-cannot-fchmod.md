@@ -1,6 +1,6 @@
 # C33. `fchmod` is refused to an owner whom another node has just named
 
-State: open
+State: a limit of FUSE
 
 **How it showed.** Another node gave a user a file that the user had open here. `fchmod` and `futimens` then gave EPERM, until something on this node looked at the file.
 
@@ -19,3 +19,7 @@ State: open
 **Review.** Somebody else stopped the mount's process, and `fchmod` gave EPERM all the same. So it makes no request, and a node that cannot be reached will give the old answer whatever is built, unless the `chown` waits for its eviction.
 
 **Checked in the kernel's source.** `fuse_do_setattr` begins with `setattr_prepare`, which only a mount without `default_permissions` overrides.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** `nodefault_permissions` changes nothing, so it is no way round this.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

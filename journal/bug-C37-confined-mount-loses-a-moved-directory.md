@@ -1,6 +1,6 @@
 # C37. A confined mount loses an open directory that leaves its path
 
-State: no mend is possible
+State: closed: the rest is no wrong answer
 
 **How it showed.** A job on a confined mount had a directory open, and an administrator moved that out of the credential's path. The job's calls there gave EACCES.
 
@@ -13,3 +13,5 @@ State: no mend is possible
 **Cost.** None.
 
 **Review.** Somebody else looked for ways round, by reading. A token for the directory, even one that expires, reaches outside the path for as long as it lasts. To refuse or delay the move while the directory is open lets a hostile node keep an administrator from ever taking it away. So the argument stands.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

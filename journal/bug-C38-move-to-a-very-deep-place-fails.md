@@ -1,6 +1,6 @@
 # C38. A directory cannot be moved to a place over 4,096 levels deep
 
-State: partly mended
+State: closed: the rest is no wrong answer
 
 **How it showed.** A move into a directory 4,200 levels deep gave ELOOP. Nothing was changed.
 
@@ -15,3 +15,5 @@ State: partly mended
 **Cost.** None.
 
 **Review.** Somebody else saw the scene fail without the mend. That was the first mend, for a directory with no others inside.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

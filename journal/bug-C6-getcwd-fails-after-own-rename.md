@@ -1,6 +1,6 @@
 # C6. On one mount, `getcwd` gives ENOENT after a directory's rename
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** A working directory was renamed while another process on the same mount looked for its old name. `getcwd` then failed after half of the renames.
 
@@ -23,3 +23,5 @@ The case of the helper's walk fails on real processes just before that mend, and
 counted up to the thread's *second* look-up, so any stall between the two lost it. It now counts up to the one before the first, since a request can wait in the kernel too. And it did nothing if that first look-up had found nothing, as between a rename and a `mkdir` of the old name.
 A third way: a look-up from before the rename that is answered after it puts the old place back into the mount's table, and the helper then gave up. It now finds the directory's true path.
 With the mount stopped at random for 1.1 s, the case failed 3 runs of 4 before these mends, 2 of 9 with the first two, and none of 9 with all three.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

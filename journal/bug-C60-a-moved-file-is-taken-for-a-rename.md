@@ -1,6 +1,6 @@
 # C60. A file that another process has moved is taken for the second half of a rename
 
-State: mended, but for a limit
+State: mended
 
 **How it showed.** It came with the mend of [C1](bug-C1-two-renames-both-succeed.md), on mounts without `default_permissions`, as an ordinary user's are. A process set the
 mode of a name, a child renamed it, and the process used the new name. Each time `connect` was refused, an `O_PATH` descriptor gave ESTALE, or `getcwd` failed after `chdir`.
@@ -26,3 +26,5 @@ The name that the thread looked up before must also be the last of the rename's 
 Another checked each place that notes that a directory has been locked. All run before the answer to a request for which the kernel holds that lock, so none can fall between a rename's two look-ups.
 
 **Checked in the kernel's source.** `fuse_lookup_init` sends the directory and the name, and none of the flags that would mark a rename. A rename that keeps its name could be told apart only by resolving both of its paths a second time. An attack with slashes, `.` and `..` in those paths found nothing.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

@@ -1,6 +1,6 @@
 # C62. A watched file that is deleted is never freed, and its watcher is not told
 
-State: partly mended
+State: closed: the rest is no wrong answer
 
 **How it showed.** A process watched a file with inotify, and the file was removed. The watcher got neither `IN_DELETE_SELF` nor `IN_IGNORED`. Since the mend of
 [A29](bug-A29-bound-file-vanishes.md), the file's room did not come back either, for as long as the watch lasted.
@@ -22,3 +22,5 @@ If this mount has removed the file, it waits for no census. It does the same onc
 **Review.** Somebody else removed a second name of a running program, a bound socket, an open pipe, a mapped file, a watched one, one with an `O_PATH` descriptor, and both ends of a bind mount. Then they removed the last name of the program and of the bound file. All went on working, and the watcher was told of no deletion.
 
 **Checked in the kernel's source.** It is not quite true that no notice makes an event: `fuse_notify_delete` reaches `d_delete`. But no request tells of a watch, so each node would need a live lease on every inode that its kernel has. A watch on the directory hears only its own node.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

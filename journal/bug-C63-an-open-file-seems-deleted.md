@@ -1,6 +1,6 @@
 # C63. On one mount, an open file seems deleted after its rename
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** One process renamed a file while another on the same mount looked for its old name. After 127 of 400 renames, `/proc/self/fd` showed the file as
 deleted. The descriptor went on working.
@@ -19,3 +19,5 @@ then has the new name.
 **Review.** Somebody else ran the case for changes of the old name again. None of its 400 renames left the file looking deleted.
 
 **Under load** the case for changes of the old name failed in 2 of 16 runs, each time at one rename. The mount asked the client's cache whether the old name was an open file, and a change of that file or a lapse of the lease empties that. It now goes by what the rename's own look-up was given.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

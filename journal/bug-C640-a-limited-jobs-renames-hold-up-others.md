@@ -24,3 +24,5 @@ State: partly mended
 So listings escape the limit, as renames did in [C641](bug-C641-failing-renames-escape-a-limit.md). And the job's cached reads would wait too, with their pages locked.
 
 **Why no whole mend exists.** A mount can slow a job only by putting off an answer. A job that lists through one descriptor sends nothing but requests under the directory's lock. So does one that makes names in its working directory, on a mount whose kernel checks no permissions. Either those wait, or the limit does not hold.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.

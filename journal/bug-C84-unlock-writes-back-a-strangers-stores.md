@@ -23,3 +23,5 @@ The vast job's case failed in one run of five on an overloaded machine. The caus
 **Why the rest stays.** An unseen job's unlock is the same request whichever files it has mapped, so to spare a stranger's stores could be to lose its own.
 
 **The cases were replaced.** They looked whether the stranger's store had reached another node. All stores now do within about 5 s, so the vast job's case always failed, and the others could. The stranger's file is now on a rank that is stopped, and the unlock must end all the same. The unseen job's case still fails, which shows that this can.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.

@@ -1,6 +1,6 @@
 # C92. `link` is refused for a file that has a name, where the kernel would not walk again
 
-State: partly mended
+State: mended
 
 **How it showed.** [Journal 71](71-the-link-count-that-the-kernel-keeps.md) foresaw it. On a mount that could not see its callers, a file that was being written gained a name on another node and lost its first here. 16 of 100 links to its descriptor then gave ENOENT.
 
@@ -21,3 +21,5 @@ Until a write is known to have ended, the kernel is made to discard each look-up
 `an_unseen_caller_can_link_a_file_that_has_just_grown` lengthens the file in each round. Without the mend, a shorter form of it was refused 8 links of 10. It costs nothing more unless a look-up is spoilt.
 
 **What is left,** after that attempt: a helper that is over a second late. The removal has been made, so it cannot fail. Nor can it wait for good, since the helper may need the lock of the mount's top, which this very call may hold. The `link` works once the helper has run. `an_unseen_caller_can_link_a_file_though_the_helper_is_late` is expected to fail.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

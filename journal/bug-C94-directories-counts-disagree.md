@@ -1,6 +1,6 @@
 # C94. A name can leave a directory before another rank's directory has counted it
 
-State: open
+State: closed: the rest is no wrong answer
 
 **How it showed.** In the simulator. A rename between ranks had committed, and the new directory's rank had not heard so. A third client found the old name gone, and then saw the new directory's old size and times. The rename had not returned, and the new name and the listing waited.
 
@@ -20,3 +20,5 @@ Those scenes are right, so the patch stays out. Renames between ranks are promis
 **Test.** `a_name_does_not_leave_before_the_directory_that_gains_it_has_counted_it` among the simulator's scenes, which is expected to fail.
 
 **Cost.** None.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

@@ -1,6 +1,6 @@
 # D18. A sealed file's link count and ctime stand still
 
-State: open
+State: closed: the rest is no wrong answer
 
 **How it showed.** A sealed file was given a name outside its tree. That name showed two links, and the one inside still showed one. So `tar` or `cp -a` of both may store two copies.
 
@@ -27,3 +27,5 @@ Only a seal that copied each shared file would avoid this, and a file would then
 **Review.** Of the argument, by somebody else, from reading. It holds as long as trees may share files: the count of such a file cannot both stay as it was and follow the removal of the other tree.
 Copying is not quite the only way out, since a seal could also refuse every file that has a name outside its tree, and every later link. That gives up the sealing of an environment that is linked from a package cache, which [the guide](../docs/environments.md) promises.
 So what is shown is that no mend keeps the other promises, and not that none exists.
+
+**Closed** in [489](489-checking-the-proofs-about-names.md), with the evidence.

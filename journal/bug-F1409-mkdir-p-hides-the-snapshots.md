@@ -1,6 +1,6 @@
 # F1409. `mkdir -p` of a directory under `.snap` hides the snapshots
 
-State: partly mended
+State: mended
 
 **Found by.** A model that tested the release, with `user/mkdir-p-hides-the-snapshots.py`.
 
@@ -19,3 +19,5 @@ State: partly mended
 **A second mend.** The first had let snapshots show only while the real `.snap` was empty. They now always do, and `mkdir_p_under_a_removed_snapshot_hides_no_other` fails without that.
 
 **What is left** provably has no mend, since one call would need two answers. A listing of a real `.snap` has only its real names: `rm -r` and `tar` must see just those. And a `mkdir` of `.snap/monday` must find the snapshot for `mkdir -p`, and make a directory for `tar`, which fails with a clear error. `tar_unpacks_a_path_through_snap_where_that_snapshot_shows` is expected to fail.
+
+**The rest has ended.** The name is now reserved ([487](487-refusing-what-cannot-be-kept.md)). See `nothing_can_be_named_snap` and `mkdir_p_under_snap_makes_nothing_and_hides_no_snapshot`.

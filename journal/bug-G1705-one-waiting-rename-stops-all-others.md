@@ -18,3 +18,5 @@ To wait earlier, the mount would have to make every walk wait for the dead rank,
 **Cost.** During an outage, a look at the call for each step of a path, and for each such rename two errands of the helper and up to six reads. Not measured.
 
 **Test.** Three cases of G1705 fail without the mend. `a_rename_that_is_sent_as_its_rank_falls_silent_holds_up_no_other` and `a_rename_holds_up_no_other_on_a_mount_that_may_not_trace` are expected to fail.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.

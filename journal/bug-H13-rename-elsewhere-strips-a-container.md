@@ -1,6 +1,6 @@
 # H13. Another node's rename strips a container's read-only bind
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** A container had a read-only bind inside its work directory. Another node renamed that, the old name was looked up here, and the files under the bind became writable.
 
@@ -24,3 +24,7 @@ Mounts are still detached if their namespace has no process in the mount's `/pro
 **Review.** Somebody else renamed a directory with a job but no mounts inside from another node, 60 times, and made and moved the old name here. No call failed, so the EINTR is only for directories with mounts inside, and is better than a bind that goes in silence.
 
 **Checked in the kernel's source.** `fuse_dentry_revalidate` spares the entry after EINTR and also after ENOMEM, which would be no better an answer.
+
+**Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.
+
+**The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.

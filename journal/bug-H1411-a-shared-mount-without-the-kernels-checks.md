@@ -15,3 +15,5 @@ State: mended
 **Test.** The case `no_mount_lets_others_in_without_the_kernels_checks`, which fails without the mend.
 
 **Cost.** Those who used that option now have the default's speed, and the two refusals need a change of options.
+
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.

@@ -21,3 +21,5 @@ State: partly mended
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
 
 **Review.** A model that attacked the mends. The refusal ended when the container's first process exited, and never began if the tree was sealed after the rename. Both have cases now. See also [C1419](bug-C1419-a-container-loses-a-files-other-name.md) and [H1420](bug-H1420-a-bind-is-lost-with-its-old-directory.md).
+
+**Since [487](487-refusing-what-cannot-be-kept.md)** a bind follows a file of several names if this node has looked them all up, so the older open case passes. If it has not, the bind is lost and nothing is refused any more, so the container can write by the new name: `a_bind_follows_a_file_with_a_name_that_its_node_has_not_seen` is expected to fail. [489](489-checking-the-proofs-about-names.md) says why this stays listed.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** A search for every eighth new name of such a file, and a part of C1419 is open again.
 
 **Test.** The case `a_bound_file_with_other_links_stays_read_only_through_a_rename`, which fails without the mend.
+
+**Since [487](487-refusing-what-cannot-be-kept.md)** the bind follows in that case, in place of the refusal. A file with a name that this node has not seen is unguarded, which is part of H1415.
