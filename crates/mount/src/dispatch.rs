@@ -14,12 +14,13 @@ use rankfs_fuse::{
 use rankfs_proto::{Attr, Errno, Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
-    callers::groups::Groups::{self, IfNeededIn, OnceRefused},
+    callers::MAX_TRANSFER_BYTES,
     convert,
     fuse::{
         answer::{Answer, Answered, Fail},
         attach::canary::{self, CANARY, Canary, TWIN},
     },
+    groups::Groups::{self, IfNeededIn, OnceRefused},
     kernel_cache::{HELPER_DIRECTORY, HelperLookup},
     live::{MaybeAcl, Source, Xattr},
     sealed::NO_OPENING,
@@ -28,8 +29,6 @@ use crate::{
     stop::STATE,
 };
 
-/// The longest read or write that the kernel sends.
-pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
 /// The kernel also reads this much around each fault in a mapping, so more would slow random access. See journal 201.
 pub const READ_AHEAD_BYTES: u32 = 512 << 10;
 /// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,

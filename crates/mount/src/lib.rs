@@ -11,10 +11,10 @@
 //! Once an eviction has robbed the client of something, the mount [stops](stop).
 
 mod cached;
-mod callers;
 mod convert;
 mod dispatch;
 mod fuse;
+mod groups;
 mod handles;
 mod helper;
 mod kernel_cache;
@@ -39,6 +39,7 @@ pub use fuse::table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 pub use kernel_cache::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 pub use quotas::quotas;
+use rankfs_callers as callers;
 use rankfs_client::Client;
 use rankfs_fuse::Session;
 use rankfs_proto::{
@@ -77,7 +78,7 @@ pub enum Error {
     )]
     ForeignProc(io::Error),
     #[error(
-        "cannot mount, as the mount could not trace the programs that use it: {0}. Mount as root. Only snapshots and sealed trees can do without that"
+        "cannot mount, as the mount could not trace the programs that use it: {0}. Only snapshots and sealed trees can do without that"
     )]
     Blind(&'static callers::Blindness),
     #[error("the connection to the kernel failed: {0}")]
@@ -99,6 +100,7 @@ pub struct Mount {
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
+        callers::before_spawning(rankfs_fuse::leave_core);
         callers::find_own_proc().map_err(Error::ForeignProc)?;
         if let Err(lack) = callers::prove_sight()
             && !options.is_frozen()

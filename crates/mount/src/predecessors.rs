@@ -44,7 +44,7 @@ pub fn succeed(client: &Client, mount: &Mounted) -> io::Result<SignOfLife> {
         user => PathBuf::from(format!("/run/user/{user}/rankfs-mounts")),
     };
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    let boot = crate::callers::machine::boot_id()?;
     let stem = format!("{:016x}", FxBuildHasher.hash_one((boot, &mount.path)));
     for (count, entry) in fs::read_dir(&folder)?.enumerate() {
         let path = entry?.path();

@@ -20,16 +20,12 @@ use tokio::sync::oneshot;
 
 use crate::{
     Options,
-    callers::{
-        self,
-        groups::{Groups, RecentGroups},
-        kills::Kills,
-        mount_points::MountPoints,
-    },
+    callers::{self, kills::Kills, mount_points::MountPoints},
     fuse::{
         answer::{Answer, Fail},
         attach::canary::Canary,
     },
+    groups::{Groups, RecentGroups},
     handles::Handles,
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
     live::{
@@ -165,7 +161,7 @@ impl Shared {
             recent_groups: RecentGroups::new(),
             canary: Canary::default(),
             on_unmount: Mutex::default(),
-            kills: Kills::new(),
+            kills: Kills::default(),
             runtime: tokio::runtime::Handle::current(),
             bulk: Threads::start(BULK_THREADS),
         }
@@ -250,7 +246,7 @@ impl Shared {
         });
     }
 
-    /// For one that does, and so may be run again with the caller's [groups](crate::callers::groups).
+    /// For one that does, and so may be run again with the caller's [groups](crate::groups).
     pub fn serve_checked<R, T, F>(
         self: &Arc<Self>,
         request: &Request,

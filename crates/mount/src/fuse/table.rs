@@ -1,14 +1,15 @@
 //! The machine's mounts of rankfs.
 
 use std::{
-    ffi::OsString,
     fs, io,
-    os::unix::{ffi::OsStringExt, fs::MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use rustix::fs::{major, minor};
+
+use crate::callers::mount_points::unescape;
 
 const TABLE: &str = "/proc/thread-self/mountinfo";
 
@@ -121,18 +122,6 @@ fn parse(table: &[u8]) -> Vec<Mounted> {
         _ => None,
     };
     table.split(|&byte| byte == b'\n').filter_map(line).collect()
-}
-
-/// The kernel writes awkward bytes as a backslash and three octal digits.
-pub(crate) fn unescape(field: &[u8]) -> PathBuf {
-    let mut parts = field.split(|&byte| byte == b'\\');
-    let mut bytes = parts.next().unwrap_or_default().to_vec();
-    for part in parts {
-        let (digits, rest) = part.split_at(part.len().min(3));
-        bytes.push(digits.iter().fold(0, |byte, digit| (byte << 3) | (digit & 7)));
-        bytes.extend(rest);
-    }
-    OsString::from_vec(bytes).into()
 }
 
 #[test]

@@ -21,15 +21,13 @@
 //! still does that when it drops a page or a name, so the helper also [watches](self::watchdog) for its death.
 
 mod binds;
-mod detached;
 mod eviction;
 mod renames;
 mod watchdog;
 
 use std::{
     ffi::OsString,
-    fs::File,
-    io::{self, BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Write},
     ops::Range,
     os::{
         fd::{AsRawFd, OwnedFd},
@@ -66,7 +64,7 @@ use tokio::sync::oneshot;
 
 use self::eviction::Eviction;
 use crate::{
-    callers,
+    callers::{self, links},
     fuse::{
         attach::canary::{self, CANARY, TWIN},
         table::{self, Mounted},
@@ -101,7 +99,6 @@ const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::DSYNC);
 /// Before a file's number, if the kernel is to take no attributes from its look-up.
 pub(crate) const UNHEEDED: &str = "+";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
-const READINGS_OF_MANY_LOCKS: usize = 5;
 /// Far below the longest name.
 const MAX_NAMES_OF_A_FILE: u32 = 32;
 
@@ -147,7 +144,7 @@ impl Kernel {
 
     pub fn is_the_helper(&self, thread: u32) -> bool {
         let pid = self.helper.running.lock().as_ref().map(|running| running.pid.as_raw_nonzero());
-        pid.is_some_and(|pid| callers::path(pid.get() as u32, &format!("task/{thread}")).exists())
+        pid.is_some_and(|pid| callers::is_a_thread_of(pid.get() as u32, thread))
     }
 
     /// Has the helper open a directory, and from there this name, for a [recall](crate::kernel_cache::names::loans).
@@ -164,7 +161,7 @@ impl Kernel {
     }
 
     fn is_on_errand(&self, thread: u32, errand: &str) -> bool {
-        self.is_the_helper(thread) && callers::read(thread, "comm").is_ok_and(|name| name.trim() == errand)
+        self.is_the_helper(thread) && callers::is_named(thread, errand)
     }
 
     pub fn is_helpers_opening(&self, thread: u32, flags: i32) -> bool {
@@ -450,24 +447,6 @@ fn path_from_hexadecimal(digits: &str) -> PathBuf {
     OsString::from_vec(digits.as_bytes().chunks(2).filter_map(byte).collect()).into()
 }
 
-/// An `open` would break a lease for writing, whose holder the signal for that may kill.
-///
-/// The kernel keeps its list of locks still only during one `read`, of a page at most. Between two, a line is skipped if an
-/// earlier one goes. So the first `read` has room for a page, and a longer list is read several times.
-fn may_be_leased(id: &str) -> bool {
-    let (page_bytes, number) = (rustix::param::page_size(), format!(":{id} "));
-    for _ in 0..READINGS_OF_MANY_LOCKS {
-        let mut locks = String::with_capacity(2 * page_bytes);
-        _ = File::open("/proc/locks").and_then(|file| file.take(u64::MAX).read_to_string(&mut locks));
-        if locks.lines().any(|lock| lock.contains(" LEASE ") && lock.contains(&number)) {
-            return true;
-        } else if locks.len() < page_bytes / 2 {
-            break;
-        }
-    }
-    false
-}
-
 /// An `fsync` would wait for the file's lock.
 #[allow(unsafe_code, reason = "neither rustix nor nix binds this call")]
 fn write_back(file: &OwnedFd, from: i64) -> rustix::io::Result<()> {
@@ -544,7 +523,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             let flags = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
             let how =
                 TO_WRITE_BACK | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
-            if opens && may_be_leased(&number) {
+            if opens && callers::machine::may_be_leased(&number) {
                 Err(rustix::io::Errno::WOULDBLOCK)
             } else if let Some(from) = write_back_from {
                 write_back(&open(path, how, Mode::empty())?, from).map(|()| 0)
@@ -577,8 +556,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let run_detached = move || {
             let file =
                 (own_device.as_str(), open_number.filter(|_| touches || outwaits || asks_size || opens)?);
-            let run_among = |links| detached::run_on_file_in_use(file, links, |link| run_on_link(link, true));
-            run_among(detached::descriptors).or_else(|| opens.then(|| run_among(detached::mappings))?)
+            let run_among = |kind| links::run_on_file_in_use(file, kind, |link| run_on_link(link, true));
+            run_among(links::descriptors).or_else(|| opens.then(|| run_among(links::mappings))?)
         };
         let entrys_device = device.clone();
         let again = (errand == OPEN_AGAIN).then(|| path_from_hexadecimal(id));

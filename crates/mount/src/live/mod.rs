@@ -17,6 +17,7 @@ mod open_files;
 mod rehearsals;
 mod removals;
 mod set_id;
+mod unopened;
 mod writes;
 
 pub use acls::MaybeAcl;

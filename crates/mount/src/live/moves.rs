@@ -183,7 +183,7 @@ impl Call {
         let device = kernel.device().to_owned();
         let look = move || {
             let show = |places: &[Mounted], path| places.iter().any(|place| place.way_to(path).is_some());
-            let callers = table::places_in(callers::read(thread, "mountinfo")?.as_bytes(), &device);
+            let callers = table::places_in(callers::mount_points::table_of(thread)?.as_bytes(), &device);
             Ok(path.parent() != Some(&old_parent)
                 && !show(&table::places_of(&device), &path)
                 && (callers.is_empty() || show(&callers, &old_parent)))

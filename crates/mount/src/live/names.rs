@@ -1,6 +1,6 @@
 //! Finding and making names.
 
-use std::{fs, time::Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use rankfs_fuse::INodeNo;
@@ -13,7 +13,8 @@ use rankfs_proto::{
 
 use super::OpenFile;
 use crate::{
-    callers::{self, Stack, groups::Groups},
+    callers::{self, Stack},
+    groups::Groups,
     kernel_cache::{Found, HelperLookup, Node, Place},
     serve::{Call, Result, Shared},
 };
@@ -216,7 +217,7 @@ impl Call {
         let core = self.mount.client.core(&self.caller, file).await?;
         let is_allowed = self.caller.owns(&core)
             || self.caller.may(READ | WRITE, &core).is_ok()
-            || fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|setting| setting.starts_with(b"0"));
+            || callers::machine::lets_anybody_link();
         if is_allowed { Ok(()) } else { Err(Errno::NotPermitted) }
     }
 

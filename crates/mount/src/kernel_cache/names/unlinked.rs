@@ -1,6 +1,6 @@
 //! Inodes that have lost their last name, and that the kernel still has.
 //!
-//! It may be using one that it has [not opened](crate::callers::unopened). So a file is kept from being purged for as long as the kernel
+//! It may be using one that it has [not opened](crate::live::unopened). So a file is kept from being purged for as long as the kernel
 //! has it, and at each census the kernel is made to forget it if it can.
 //!
 //! It also keeps an inode that inotify watches, until it drops a name of it and finds no links. It has been given a

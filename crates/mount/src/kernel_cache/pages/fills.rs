@@ -14,7 +14,7 @@ use super::{
     size::Shrinking,
     sweeps::{overlap, whole_pages},
 };
-use crate::{callers, dispatch::MAX_TRANSFER_BYTES};
+use crate::callers::{self, MAX_TRANSFER_BYTES};
 
 /// How long a fill waits for the size to be raised. The fence may be waiting for a write that needs this very page.
 const PATIENCE_WITH_GROWTH: Duration = Duration::from_millis(50);

@@ -266,7 +266,7 @@ impl Call {
     /// be a way round the permissions of the new directory.
     pub(in crate::live) async fn has_a_mount_under(&self, alias: &Name) -> bool {
         let (thread, alias) = (self.pid, String::from_utf8_lossy(alias).into_owned());
-        callers::aside(move || callers::read(thread, "mountinfo"))
+        callers::aside(move || callers::mount_points::table_of(thread))
             .await
             .is_ok_and(|table| table.contains(&alias))
     }

@@ -17,10 +17,7 @@ use rankfs_proto::{Caller, Errno, Ino, Name};
 use tokio::time::timeout;
 
 use crate::{
-    callers::{
-        self,
-        mount_points::{Allowed, LostBind, Point, namespace_of},
-    },
+    callers::mount_points::{Allowed, LostBind, Point},
     fuse::readers::spawn_blocking,
     live::OldName,
     serve::{Call, Result, Shared},
@@ -75,10 +72,10 @@ impl Call {
         if in_the_way.is_empty() {
             return Ok(());
         }
-        let thread = callers::path(self.pid, "");
+        let thread = self.pid;
         let judge = move || {
             for bind in in_the_way {
-                if bind.namespace.has(&thread).map_err(|_| Errno::Io)? {
+                if bind.namespace.has_thread(thread).map_err(|_| Errno::Io)? {
                     return Err(if bind.allowed == Allowed::Reading {
                         Errno::ReadOnly
                     } else {
@@ -216,12 +213,9 @@ impl Shared {
         tracing::warn!("another node has renamed {path:?}, on which something is mounted");
         let earlier: Vec<_> =
             self.mount_points.lost.read().iter().map(|bind| bind.namespace.clone()).collect();
-        let look = move || {
-            let ended: Vec<_> = earlier.into_iter().filter(|namespace| namespace.has_ended()).collect();
-            (namespace_of("/proc/self".as_ref()).ok().flatten(), ended)
-        };
-        let (own, ended) = spawn_blocking(look).await.unwrap_or_default();
-        binds.retain(|bind| Some(&bind.namespace.name) != own.as_ref());
+        let look = move || earlier.into_iter().filter(|namespace| namespace.has_ended()).collect::<Vec<_>>();
+        let ended = spawn_blocking(look).await.unwrap_or_default();
+        binds.retain(|bind| !bind.namespace.is_the_mounts_own());
         let is_replaced = |old: &LostBind| {
             binds.iter().any(|new| {
                 (new.file, new.allowed, &new.namespace.name) == (old.file, old.allowed, &old.namespace.name)

@@ -2,3 +2,4 @@
 
 pub mod bound_entries;
 pub mod bound_files;
+pub mod powers;

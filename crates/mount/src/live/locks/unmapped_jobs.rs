@@ -4,7 +4,7 @@
 //! takes milliseconds, and SQLite unlocks twice for each query. But most such jobs are one process with no mapping at all. Once
 //! that has been seen, and all has been written back, it can store nothing without a page fault or a child, and `/proc` counts both.
 
-use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -115,8 +115,7 @@ impl Unmapped {
 
     /// None if anything else has changed. It never blocks. A child that ends between the two looks shows in the second.
     fn new_faults(&self) -> Option<u64> {
-        let is_childless =
-            |thread| read_once(self.pid, &format!("task/{thread}/children"), &mut [0]) == Some(0);
+        let is_childless = |&thread: &u32| callers::is_surely_childless(self.pid, thread);
         let now = self.threads.iter().all(is_childless).then(|| Counts::of(self.pid))??;
         now.faults
             .checked_sub(self.counts.faults)
@@ -128,7 +127,7 @@ impl Counts {
     /// None also if its children could end uncounted, or its first thread has ended, after which `/proc` shows no mappings.
     fn of(pid: u32) -> Option<Counts> {
         let mut line = [0; 1024];
-        let length = read_once(pid, "stat", &mut line)?;
+        let length = callers::read_stat(pid, &mut line)?;
         let after_name = line[..length].rsplit(|&byte| byte == b')').next()?;
         let fields: Vec<_> = str::from_utf8(after_name).ok()?.split_ascii_whitespace().collect();
         // As proc_pid_stat(5) numbers them.
@@ -142,8 +141,4 @@ impl Counts {
         };
         (!is_hidden).then_some(counts)
     }
-}
-
-fn read_once(pid: u32, file: &str, into: &mut [u8]) -> Option<usize> {
-    File::open(callers::path(pid, file)).ok()?.read_at(into, 0).ok()
 }

@@ -207,7 +207,7 @@ impl Watched {
         if !own.iter().any(|(it, _)| it.is_seen() || waiter.is(&self.opener)) {
             return Ok(false);
         }
-        let is_stuck = |&pid: &u32| only_awaits_its_child(pid) == Ok(true);
+        let is_stuck = |&pid: &u32| callers::only_awaits_its_child(pid) == Ok(true);
         for free in waiter.ancestors_up_to(&self.opener).skip_while(is_stuck) {
             if !locks_of(free)?.is_empty() {
                 return Ok(false);
@@ -215,13 +215,6 @@ impl Watched {
         }
         Ok(true)
     }
-}
-
-/// Whether it can do nothing until its one child has ended.
-fn only_awaits_its_child(pid: u32) -> Known<bool> {
-    Ok(callers::read(pid, "wchan")?.starts_with("do_wait")
-        && callers::threads(pid)?.len() == 1
-        && callers::children(pid)?.len() == 1)
 }
 
 fn locked_among(

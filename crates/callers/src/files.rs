@@ -7,7 +7,7 @@ use std::{
     io::{self, Read},
     os::fd::{AsRawFd, OwnedFd},
     path::PathBuf,
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
     time::Duration,
 };
 
@@ -16,8 +16,6 @@ use nix::{
     unistd::{Pid, getpgid},
 };
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
-
-use crate::fuse::readers::spawn_blocking;
 
 /// The number of every thread that is in a namespace which the mount cannot see.
 pub const UNSEEN: u32 = 0;
@@ -58,7 +56,7 @@ fn top() -> PathBuf {
     }
 }
 
-pub fn path(pid: u32, file: &str) -> PathBuf {
+pub(super) fn path(pid: u32, file: &str) -> PathBuf {
     top().join(format!("{pid}/{file}"))
 }
 
@@ -68,7 +66,7 @@ pub fn exists(pid: u32) -> bool {
 }
 
 /// Empty if the thread has surely gone, or has no such file.
-pub fn read(pid: u32, file: &str) -> Known<String> {
+pub(super) fn read(pid: u32, file: &str) -> Known<String> {
     let mut bytes = Vec::with_capacity(4096);
     // Through `take`, because a file's own `read_to_end` first asks for its size and position.
     match File::open(path(pid, file)).and_then(|file| file.take(u64::MAX).read_to_end(&mut bytes)) {
@@ -79,6 +77,21 @@ pub fn read(pid: u32, file: &str) -> Known<String> {
 
 pub(super) async fn read_aside(pid: u32, file: &'static str) -> Known<String> {
     aside(move || read(pid, file)).await
+}
+
+static BEFORE_SPAWNING: OnceLock<fn()> = OnceLock::new();
+
+/// A new thread inherits its starter's scheduling class and cores. So `prepare` is run on any thread that may start one.
+pub fn before_spawning(prepare: fn()) {
+    BEFORE_SPAWNING.get_or_init(|| prepare);
+}
+
+#[allow(clippy::disallowed_methods, reason = "this is the replacement")]
+pub(super) fn spawn_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> tokio::task::JoinHandle<T> {
+    BEFORE_SPAWNING.get().inspect(|prepare| prepare());
+    tokio::task::spawn_blocking(work)
 }
 
 /// For a look that may block.

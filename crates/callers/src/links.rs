@@ -1,4 +1,4 @@
-//! How the [helper](super) reaches a file on a mount that no path leads into any more, as after `umount -l`.
+//! How a mount's helper reaches a file on a mount that no path leads into any more, as after `umount -l`.
 //!
 //! Only a file that some program has open or mapped has pages that matter, and `/proc` leads to that program's descriptor.
 
@@ -14,17 +14,17 @@ use rustix::{
     io::{Errno, Result},
 };
 
-use crate::callers::parse_mapping;
+use crate::parse_mapping;
 
 /// The processes in which files have been found lately, since a look at all takes long.
 static USERS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 const MAX_USERS: usize = 64;
 
 /// Gives a process's links that may lead to the file with this number.
-pub(crate) type Links = fn(&Path, u64) -> Vec<PathBuf>;
+pub type Links = fn(&Path, u64) -> Vec<PathBuf>;
 
 /// Runs an errand on a link to the file with this number on this device. None if no program has it where that is allowed.
-pub(crate) fn run_on_file_in_use(
+pub fn run_on_file_in_use(
     (device, number): (&str, u64),
     links: Links,
     errand: impl Fn(&Path) -> Result<i64>,
@@ -48,7 +48,7 @@ pub(crate) fn run_on_file_in_use(
     })
 }
 
-pub(crate) fn descriptors(process: &Path, number: u64) -> Vec<PathBuf> {
+pub fn descriptors(process: &Path, number: u64) -> Vec<PathBuf> {
     let line = format!("\nino:\t{number}\n");
     let infos = fs::read_dir(process.join("fdinfo")).into_iter().flatten().flatten();
     let its = infos.filter(|entry| fs::read_to_string(entry.path()).is_ok_and(|info| info.contains(&line)));
@@ -56,7 +56,7 @@ pub(crate) fn descriptors(process: &Path, number: u64) -> Vec<PathBuf> {
 }
 
 /// This look waits for the process's memory, which a page fault may hold. So it is not for an errand that a fill waits for.
-pub(crate) fn mappings(process: &Path, number: u64) -> Vec<PathBuf> {
+pub fn mappings(process: &Path, number: u64) -> Vec<PathBuf> {
     let maps = fs::read(process.join("maps")).unwrap_or_default();
     let maps = String::from_utf8_lossy(&maps);
     let its = maps.lines().filter_map(parse_mapping).filter(|it| it.ino == number);

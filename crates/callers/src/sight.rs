@@ -28,7 +28,7 @@ const PROC_PID_INIT_INO: u64 = 0xEFFF_FFFC;
 /// What this process lacks.
 #[derive(Debug, thiserror::Error)]
 pub enum Blindness {
-    #[error("it lacks {}", .0.join(" and "))]
+    #[error("it lacks {}. Mount as root", .0.join(" and "))]
     Capabilities(Vec<&'static str>),
     #[error("it may not read /proc/PID/{0} of its own child: {1}. {hint}", hint = hint())]
     Refused(&'static str, io::Error),

@@ -14,8 +14,6 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::callers;
-
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LOOKS_AT_ONCE: usize = 8;
 /// A thread that has not been looked at for this long has had no call waiting.
@@ -38,15 +36,17 @@ struct Look {
     was_dying: bool,
 }
 
-impl Kills {
-    pub fn new() -> Kills {
+impl Default for Kills {
+    fn default() -> Kills {
         let watched = Watched { threads: FxHashMap::default(), swept_at: Instant::now(), latest_death: None };
         Kills { watched: Mutex::new(watched), turns: Semaphore::new(LOOKS_AT_ONCE) }
     }
+}
 
+impl Kills {
     /// A thread of which that is unknown is taken to live, and so is never let go before its answer.
     pub async fn is_dying(&self, pid: u32) -> bool {
-        callers::is_dying(pid, false, &self.turns).await == Ok(true)
+        crate::is_dying(pid, false, &self.turns).await == Ok(true)
     }
 
     /// Returns only if the thread is being killed.
@@ -57,7 +57,7 @@ impl Kills {
             if look.due_at > Instant::now() {
                 sleep_until(look.due_at).await;
             }
-            let is_dying = callers::is_dying(pid, look.was_dying, &self.turns).await == Ok(true);
+            let is_dying = crate::is_dying(pid, look.was_dying, &self.turns).await == Ok(true);
             self.watched.lock().note_look(pid, Instant::now(), is_dying);
             if is_dying {
                 return;
@@ -72,18 +72,18 @@ pub async fn until_unmounters_are_dying(path: &Path) {
     const FUNCTION: &str = "fuse_conn_destroy";
     let turns = Semaphore::new(1);
     sleep(LOOK_EVERY).await;
-    let mut waiting = callers::waiting_in(FUNCTION, None).await;
-    let names_it = join_all(waiting.iter().map(|&pid| callers::unmounts(pid, path))).await;
+    let mut waiting = crate::waiting_in(FUNCTION, None).await;
+    let names_it = join_all(waiting.iter().map(|&pid| crate::unmounts(pid, path))).await;
     if names_it.contains(&true) {
         waiting = zip(waiting, names_it).filter_map(|(pid, names_it)| names_it.then_some(pid)).collect();
     }
     while !waiting.is_empty() {
-        let are_dying = join_all(waiting.iter().map(|&pid| callers::is_dying(pid, false, &turns))).await;
+        let are_dying = join_all(waiting.iter().map(|&pid| crate::is_dying(pid, false, &turns))).await;
         if are_dying.iter().all(|&is_dying| is_dying == Ok(true)) {
             return;
         }
         sleep(LOOK_EVERY).await;
-        waiting = callers::waiting_in(FUNCTION, Some(waiting)).await;
+        waiting = crate::waiting_in(FUNCTION, Some(waiting)).await;
     }
     std::future::pending().await
 }
@@ -108,7 +108,7 @@ impl Watched {
 
 #[test]
 fn a_job_waits_for_one_look_however_many_calls_and_processes_it_has() {
-    let (mut watched, start) = (Kills::new().watched.into_inner(), Instant::now());
+    let (mut watched, start) = (Kills::default().watched.into_inner(), Instant::now());
     let due_at = start + LOOK_EVERY;
     assert_eq!(watched.next_look(7, start).due_at, due_at);
     assert_eq!(watched.next_look(7, start + LOOK_EVERY / 2).due_at, due_at);

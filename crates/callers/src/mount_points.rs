@@ -1,9 +1,10 @@
 //! Where other things are mounted inside this mount, and what is bound from it, in any namespace that has a process which the mount can see.
 
 use std::{
+    ffi::OsString,
     fs,
     io::{self, Read},
-    os::unix::ffi::OsStrExt,
+    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -17,10 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 use tokio::sync::Mutex;
 
-use crate::{
-    callers::unless_stuck,
-    fuse::{readers::spawn_blocking, table::unescape},
-};
+use crate::files::{self, spawn_blocking, unless_stuck};
 
 /// A search looks at every process, so its result is kept for this many times as long as it took.
 const KEPT_FOR_SEARCHES: u32 = 20;
@@ -66,7 +64,7 @@ pub enum Allowed {
 }
 
 pub struct Namespace {
-    /// As [`namespace_of`] gives it.
+    /// The target of its link in `/proc`.
     pub name: PathBuf,
     /// The directories in `/proc` of those that it had at the search.
     processes: Vec<PathBuf>,
@@ -77,12 +75,20 @@ pub struct Namespace {
 impl Namespace {
     /// Whether the process that has this directory in `/proc` is in it. Its name alone does not tell, since that goes to a new
     /// namespace as soon as it has ended.
-    pub fn has(&self, process: &Path) -> io::Result<bool> {
+    fn has(&self, process: &Path) -> io::Result<bool> {
         let has_the_name = |process: &Path| Ok(namespace_of(process)?.as_ref() == Some(&self.name));
         let may_have_stayed = |process: &PathBuf| !matches!(has_the_name(process), io::Result::Ok(false));
         Ok(has_the_name(process)?
             && (self.processes.iter().any(may_have_stayed)
                 || self.root.is_some() && root_mount_of(process) == self.root))
+    }
+
+    pub fn has_thread(&self, thread: u32) -> io::Result<bool> {
+        self.has(&files::path(thread, ""))
+    }
+
+    pub fn is_the_mounts_own(&self) -> bool {
+        namespace_of("/proc/self".as_ref()).is_ok_and(|own| own.as_ref() == Some(&self.name))
     }
 
     pub fn has_ended(&self) -> bool {
@@ -123,6 +129,11 @@ fn search(device: &str) -> io::Result<Arc<[Point]>> {
         })
     };
     Ok(tables()?.into_iter().flat_map(points_of).collect())
+}
+
+/// The mounts that a thread sees, as `mountinfo` has them. This may block.
+pub fn table_of(thread: u32) -> files::Known<String> {
+    files::read(thread, "mountinfo")
 }
 
 /// The last names of whatever is bound from the file system that has this device, or has a mount on it there. It may take long.
@@ -173,19 +184,19 @@ fn table_from_within(process: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// Their directories in `/proc`.
-pub fn processes() -> io::Result<Vec<PathBuf>> {
+pub(crate) fn processes() -> io::Result<Vec<PathBuf>> {
     let entries: Vec<_> = fs::read_dir("/proc")?.collect::<io::Result<_>>()?;
     let is_a_number = |entry: &&fs::DirEntry| entry.file_name().as_bytes().iter().all(u8::is_ascii_digit);
     Ok(entries.iter().filter(is_a_number).map(fs::DirEntry::path).collect())
 }
 
 /// Of the process that has this directory in `/proc`.
-pub fn namespace_of(process: &Path) -> io::Result<Option<PathBuf>> {
+fn namespace_of(process: &Path) -> io::Result<Option<PathBuf>> {
     unless_gone(fs::read_link(process.join("ns/mnt")))
 }
 
 /// None for a process that has gone, or that this mount may never look at.
-pub fn unless_gone<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_gone<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     use libc::{EACCES, EINVAL, ENOENT, EPERM, ESRCH};
     match read {
         Err(error) if matches!(error.raw_os_error(), Some(ENOENT | ESRCH | EINVAL | EACCES | EPERM)) => {
@@ -193,6 +204,18 @@ pub fn unless_gone<T>(read: io::Result<T>) -> io::Result<Option<T>> {
         }
         read => read.map(Some),
     }
+}
+
+/// The kernel writes awkward bytes as a backslash and three octal digits.
+pub fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next().unwrap_or_default().to_vec();
+    for part in parts {
+        let (digits, rest) = part.split_at(part.len().min(3));
+        bytes.push(digits.iter().fold(0, |byte, digit| (byte << 3) | (digit & 7)));
+        bytes.extend(rest);
+    }
+    OsString::from_vec(bytes).into()
 }
 
 /// Each mount's id, its parent's, its device, its root, its path and its options.

@@ -12,7 +12,7 @@ use std::{
 use futures::future::join_all;
 
 use super::{SystemCall, files};
-use crate::fuse::readers::spawn_blocking;
+use crate::files::spawn_blocking;
 
 /// Whether it waits in an unmount that names this path, in our own mount namespace.
 pub async fn unmounts(pid: u32, path: &Path) -> bool {

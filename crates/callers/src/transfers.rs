@@ -15,8 +15,10 @@ use nix::{
 use rustc_hash::FxHashMap;
 
 use super::{Known, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
-use crate::{dispatch::MAX_TRANSFER_BYTES, fuse::readers::spawn_blocking};
+use crate::files::spawn_blocking;
 
+/// The longest read or write that the kernel sends.
+pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
 /// The kernel refuses a call with more.
 const MAX_BUFFERS: u64 = 1024;
 /// How many of one `io_submit`'s transfers are looked at.

@@ -11,7 +11,7 @@ use std::{
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::callers::mount_points::{processes, unless_gone};
+use crate::mount_points::{processes, unless_gone};
 
 /// All threads' working and root directories, and whatever is [held by its path](held_by_path).
 pub fn unopened_directories(device: &str) -> io::Result<FxHashSet<u64>> {

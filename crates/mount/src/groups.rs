@@ -3,7 +3,7 @@
 //! Reading them from `/proc` costs more than the rest of a request, and a copy could outlive a thread's membership. So
 //! they are read only when the answer depends on them. An operation first runs with
 //! [unknown groups](rankfs_proto::Caller::with_unknown_groups), which allows only what members and others both may do.
-//! If that is refused, it runs again with the real ones, and then with any [powers](crate::callers::containers).
+//! If that is refused, it runs again with the real ones, and then with any [powers](crate::live::containers::powers).
 
 use std::{
     mem,

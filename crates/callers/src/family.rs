@@ -47,6 +47,11 @@ pub fn children(pid: u32) -> Known<Vec<u32>> {
     Ok(lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|child| child.parse().ok()).collect())
 }
 
+/// Whether it can do nothing until its one child has ended.
+pub fn only_awaits_its_child(pid: u32) -> Known<bool> {
+    Ok(read(pid, "wchan")?.starts_with("do_wait") && threads(pid)?.len() == 1 && children(pid)?.len() == 1)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Descriptor {
     pid: u32,

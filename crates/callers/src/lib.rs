@@ -1,48 +1,48 @@
 //! What a request does not say about the thread that made it, read from `/proc`.
 //!
+//! No other crate of the mount looks at another process. This one knows nothing of FUSE's requests or of the cluster.
+//!
 //! A caller controls much of its own state there, so only its groups and capabilities, which the kernel guards, bear on its access.
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
 mod calls;
-pub mod containers;
 mod directories;
 mod family;
 mod files;
-pub mod groups;
 pub mod kills;
+pub mod links;
+pub mod machine;
 pub mod mount_points;
 mod paths;
 mod purposes;
 mod sight;
 mod transfers;
-pub mod unopened;
 
-use std::{fs, str::FromStr, time::Duration};
+use std::{fs, ops::Range, os::unix::fs::FileExt, str::FromStr, sync::LazyLock, time::Duration};
 
 use nix::unistd::getpgid;
 use rankfs_proto::{Caller, Core, Kind};
 use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
-use self::files::{field, numbers_in, read_aside};
+use self::files::{field, numbers_in, path, read, read_aside, spawn_blocking};
 pub use self::{
     calls::{SystemCall, waiting_call},
     directories::{held_by_path, number_on, unopened_directories},
     family::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
-        living_thread, mappings_of_program, open_files, threads, uses_of,
+        living_thread, mappings_of_program, only_awaits_its_child, open_files, threads, uses_of,
     },
     files::{
-        Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read,
+        Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, before_spawning, exists, find_own_proc,
         unless_stuck,
     },
     paths::{Named, climbs, levels_climbed, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
     purposes::{Purpose, has_left},
     sight::{Blindness, can_trace, has_a_private_pid_namespace, prove_sight},
-    transfers::{Mapping, Transfer, parse_mapping, read_shared_mappings},
+    transfers::{MAX_TRANSFER_BYTES, Mapping, Transfer, parse_mapping, read_shared_mappings},
 };
-use crate::fuse::readers::spawn_blocking;
 
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
@@ -95,6 +95,19 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
     })
 }
 
+/// For each range of a namespace's ids: its first, and what they are outside.
+pub type IdMap = Vec<(u32, Range<u32>)>;
+
+pub static OWN_UIDS: LazyLock<IdMap> = LazyLock::new(|| id_map(std::process::id(), "uid_map"));
+
+/// One that is unknown maps nobody, and so gives no power over any file.
+pub fn id_map(pid: u32, file: &str) -> IdMap {
+    let numbers: Vec<u32> =
+        read(pid, file).unwrap_or_default().split_whitespace().map_while(|it| it.parse().ok()).collect();
+    let lines = numbers.as_chunks().0.iter();
+    lines.map(|&[inside, outside, count]| (inside, outside..outside.saturating_add(count))).collect()
+}
+
 /// The user and group by which the thread itself uses files.
 pub fn own_ids(pid: u32) -> Known<(u32, u32)> {
     let status = read(pid, "status")?;
@@ -108,6 +121,27 @@ pub fn may_override_modes(pid: u32) -> bool {
     sets.is_none_or(|sets| {
         sets.effective.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH)
     })
+}
+
+pub fn is_named(pid: u32, name: &str) -> bool {
+    read(pid, "comm").is_ok_and(|own| own.trim() == name)
+}
+
+pub fn is_a_thread_of(process: u32, thread: u32) -> bool {
+    path(process, &format!("task/{thread}")).exists()
+}
+
+/// Its line of `stat`, by one `read`. Gives the length.
+pub fn read_stat(pid: u32, into: &mut [u8]) -> Option<usize> {
+    read_once(pid, "stat", into)
+}
+
+pub fn is_surely_childless(process: u32, thread: u32) -> bool {
+    read_once(process, &format!("task/{thread}/children"), &mut [0]) == Some(0)
+}
+
+fn read_once(pid: u32, file: &str, into: &mut [u8]) -> Option<usize> {
+    fs::File::open(path(pid, file)).ok()?.read_at(into, 0).ok()
 }
 
 /// The thread's process, and that one's parent. None if it has gone.
@@ -352,7 +386,7 @@ pub async fn is_in_a_fault(pid: u32) -> Known<bool> {
     if reads || call.number == SystemCall::NONE { Ok(!reads) } else { Err(Unknown::Hidden) }
 }
 
-/// Whether it has asked for its truncation by descriptor. If not, that is the [kernel's own](crate::kernel_cache), after a failed write.
+/// Whether it has asked for its truncation by descriptor. If not, that is the kernel's own, after a failed write.
 pub async fn truncates_to(pid: u32, size: u64) -> Known<bool> {
     match SystemCall::of_writer(pid).await {
         Ok(call) => Ok(call.number == libc::SYS_ftruncate && call.arguments[1] == size),

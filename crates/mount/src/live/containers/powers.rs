@@ -1,15 +1,12 @@
 //! Callers in a user namespace or under an overlay.
 //!
-//! Their [powers](rankfs_proto::powers) are not in a request. Like [groups](crate::callers::groups), they are read only when the answer
+//! Their [powers](rankfs_proto::powers) are not in a request. Like [groups](crate::groups), they are read only when the answer
 //! depends on them. The thread is waiting for that answer, so it cannot change namespaces between two looks.
 //!
 //! An overlay can have only its lower layers here. It fails on a file for good once the kernel has dropped that file's entry,
 //! which a mount cannot prevent while names are changing (journal 487).
 
-use std::{
-    ops::Range,
-    sync::{LazyLock, atomic::Ordering::Relaxed},
-};
+use std::sync::atomic::Ordering::Relaxed;
 
 use rankfs_proto::{
     Caller, Errno,
@@ -17,7 +14,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    callers::{self, SystemCall},
+    callers::{self, OWN_UIDS, SystemCall, id_map},
     serve::Call,
 };
 
@@ -27,22 +24,6 @@ pub struct Thread {
     pub has_fsetid: bool,
     /// Its capabilities count only within its user namespace.
     pub is_in_a_container: bool,
-}
-
-/// For each range of a namespace's ids: its first, and what they are outside.
-type IdMap = Vec<(u32, Range<u32>)>;
-
-static OWN_UIDS: LazyLock<IdMap> = LazyLock::new(|| id_map(std::process::id(), "uid_map"));
-
-/// One that is unknown maps nobody, and so gives no power over any file.
-fn id_map(pid: u32, file: &str) -> IdMap {
-    let numbers: Vec<u32> = callers::read(pid, file)
-        .unwrap_or_default()
-        .split_whitespace()
-        .map_while(|it| it.parse().ok())
-        .collect();
-    let lines = numbers.as_chunks().0.iter();
-    lines.map(|&[inside, outside, count]| (inside, outside..outside.saturating_add(count))).collect()
 }
 
 impl Call {
