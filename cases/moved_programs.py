@@ -8,7 +8,7 @@ import time
 from cluster import pinned
 from known import mend, mount_in_group
 from programs import install, is_unharmed, start
-from rig import by_hand, case, expected_to_fail, sync
+from rig import by_hand, case, sync
 
 GROUP = 4321
 
@@ -29,15 +29,17 @@ def run_on_a_new_node(cluster, a):
 
 
 @case("B2250")
-@expected_to_fail
 @by_hand
 def an_appellants_program_stays_busy_when_it_moves(cluster, a, _):
     node, job = run_on_a_new_node(cluster, a)
     leave_only_the_monitors(cluster), time.sleep(3)
     os.rename(a / "cat", a / "far/cat")
-    copy = subprocess.run(["cp", "/bin/true", a / "far/cat"], check=False)
-    mend(GROUP), (node / "far/cat").read_bytes(), time.sleep(2)
-    return is_unharmed(job) and copy.returncode != 0, f"cp gave {copy.returncode}, and the job {job.returncode}"
+    copy = subprocess.Popen(["cp", "/bin/true", a / "far/cat"])
+    time.sleep(100)
+    waits = copy.poll() is None
+    mend(GROUP), (node / "far/cat").read_bytes(), copy.wait()
+    well = is_unharmed(job) and waits and copy.returncode != 0
+    return well, f"cp waited: {waits}, and gave {copy.returncode}; the job gave {job.returncode}"
 
 
 def warnings_beside_a_copy(cluster, program):
@@ -50,7 +52,6 @@ def warnings_beside_a_copy(cluster, program):
 
 
 @case("E2251")
-@expected_to_fail
 def the_status_names_a_dead_runner_whose_program_has_moved(cluster, a, _):
     node, _ = run_on_a_new_node(cluster, a)
     cluster.mounts[node].send_signal(signal.SIGKILL)

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from durable import evict, mount_with
-from rig import by_hand, case, epochs, expected_to_fail, sync
+from rig import by_hand, case, epochs, sync
 
 REFUSED = dict.fromkeys(["open", "open with O_TRUNC", "truncate"], "ETXTBSY")
 
@@ -227,8 +227,6 @@ def half_a_program_is_not_started_while_its_writers_node_pauses(cluster, a, b):
 
 
 @case("B2103")
-@expected_to_fail
-@by_hand
 def half_a_program_is_not_started_while_its_writers_node_misses_a_takeover(cluster, a, b):
     return start_beside_a_paused_writer(cluster, a, b, lambda holder: os.kill(holder, signal.SIGKILL))
 

@@ -54,7 +54,7 @@ impl Judge {
             | Query::ListXattrs { node: ino }
             | Query::Quotas { node: ino }
             | Query::IsSealed { node: ino }
-            | Query::IsRunning { file: ino, .. }
+            | Query::ResumeProgram { file: ino, .. }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
             | Query::QueueForLock { file: ino, .. }

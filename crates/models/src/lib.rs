@@ -10,6 +10,7 @@ mod deposits;
 mod early_votes;
 mod fencing;
 mod last_renewal;
+mod programs;
 mod witnesses;
 
 use std::{fmt::Debug, hash::Hash};

@@ -72,6 +72,10 @@ pub const SUPERSEDED: u32 = u32::MAX - 2;
 pub const PLANTED: u32 = u32::MAX - 3;
 
 impl Core {
+    pub fn is_executable_file(&self) -> bool {
+        self.kind == Kind::File && self.mode & 0o111 != 0
+    }
+
     pub fn is_expired(&self) -> bool {
         (self.kind, self.rdev) == (Kind::File, EXPIRED)
     }

@@ -26,6 +26,9 @@ const KEEPABLE: u32 = 1 << 31;
 /// How long a refusal waits for the lock's holder to say that it still has it.
 pub const HOLDERS_TIME: Duration = Duration::from_secs(3);
 
+/// How long a rank keeps a request for a program's lock, while it asks those who are in the way.
+pub const RIVALS_TIME: Duration = Duration::from_secs(1);
+
 /// As on Linux, the two families ignore each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {

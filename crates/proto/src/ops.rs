@@ -132,8 +132,8 @@ pub enum Query {
     IsSealed {
         node: Ino,
     },
-    /// Whether another client may be using the file in this way. Those that have only done so lately soon say that, so ask again.
-    IsRunning {
+    /// Puts the client's [idle](crate::session::ToRank::ProgramIdle) lock to use again. The answer is `Resumed`.
+    ResumeProgram {
         file: Ino,
         how: ProgramUse,
     },
@@ -218,22 +218,31 @@ pub struct Layout {
     pub extents: Vec<Extent>,
 }
 
-/// The two uses of an executable file that exclude each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The two uses of an executable file that exclude each other. Each is a hidden lock, which any number of clients can share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ProgramUse {
     Run,
     /// Having it open for writing.
     Write,
 }
 
-/// What a rank knows of other clients' runs of a program, or likewise of their openings of it for writing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Running {
-    No,
-    /// One has run it lately, and has yet to say whether it still does.
-    Perhaps,
-    /// One has said so, or has announced a run since the last question.
-    Yes,
+impl ProgramUse {
+    pub fn opposite(self) -> ProgramUse {
+        if self == ProgramUse::Run { ProgramUse::Write } else { ProgramUse::Run }
+    }
+}
+
+/// What a client does with its lock for a [`ProgramUse`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UseStep {
+    /// It fails with `TextBusy` beside a client that is known to use the file in the opposite way, and with `Again` while that is unknown.
+    Begin,
+    /// Says that the use goes on, and moves the lock to this session. For a run it fails with `TextBusy` if the lock was lost,
+    /// and the file no longer has this version.
+    GoOn {
+        version: u64,
+    },
+    End,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -289,7 +298,8 @@ pub enum Answer {
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
     Quota(QuotaAnswer),
-    IsRunning(Running),
+    /// The file's version, or none if the lock must be taken anew.
+    Resumed(Option<u64>),
     /// Those that must be sent again, each with the rank to send it to.
     NotNoted(Vec<Handle>),
 }
@@ -388,6 +398,12 @@ pub enum Change {
         dir: Handle,
         tree: Option<TreeId>,
     },
+    /// The outcome is a `Node`, but for an `End`. It is never answered early.
+    UseProgram {
+        file: Handle,
+        how: ProgramUse,
+        step: UseStep,
+    },
 }
 
 impl Query {
@@ -416,7 +432,7 @@ impl Query {
             | QueueForLock { file, .. }
             | AwaitLock { file, .. }
             | Pages { file, .. }
-            | IsRunning { file, .. } => Some(file),
+            | ResumeProgram { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
             Usage
@@ -435,6 +451,22 @@ impl Query {
 impl Change {
     pub fn makes_an_inode(&self) -> bool {
         matches!(self, Change::Make { .. } | Change::Rename { mode: RenameMode::Whiteout, .. })
+    }
+
+    /// Whether it can change what a read of its file gives.
+    pub fn alters_contents(&self) -> bool {
+        match self {
+            Change::Write { write, .. } => write.alters_contents(),
+            Change::SetAttr { set, .. } => set.size.is_some(),
+            _ => false,
+        }
+    }
+
+    /// The executable file that it has made or changed, if any. Its client has got the writer's lock on that with it.
+    pub fn written_program<'a>(&self, outcome: &'a Outcome) -> Option<&'a Attr> {
+        let Outcome::Node(attr) = outcome else { return None };
+        (attr.core.is_executable_file() && (self.alters_contents() || matches!(self, Change::Make { .. })))
+            .then_some(attr)
     }
 
     /// The directory whose names it changes, if there is just one.
@@ -475,7 +507,7 @@ impl Change {
             | Change::QuotaTop { dir, .. }
             | Change::Spread { dir, .. } => dir,
             Change::SetAttr { node, .. } | Change::SetXattr { node, .. } | Change::Seal { node, .. } => node,
-            Change::Write { file, .. } | Change::Lock { file, .. } => file,
+            Change::Write { file, .. } | Change::Lock { file, .. } | Change::UseProgram { file, .. } => file,
             Change::ReserveBlocks { rank, .. } | Change::ReleaseBlocks { rank, .. } => {
                 Handle { ino: Ino::ROOT, rank }
             }
@@ -630,6 +662,12 @@ pub struct Write {
     pub is_bulky: bool,
     /// Fails with `Fragmented` if a chunk lacks this room.
     pub room: Room,
+}
+
+impl Write {
+    pub fn alters_contents(&self) -> bool {
+        !matches!(self.kind, WriteKind::Begin | WriteKind::Compact { .. })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

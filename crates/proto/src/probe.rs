@@ -113,6 +113,14 @@ pub enum Breach {
     KeptLockRefuses,
     /// A client takes a kept lock again, though it may have been evicted.
     KeptWithoutLease,
+    /// A client starts a program under a lock that it has called idle.
+    StartsUnderAnIdleLock,
+    /// A change of an executable file does not take the writer's lock.
+    CommitTakesNoLock,
+    /// A run whose lock was lost gets it again, though its program has changed.
+    RunGoesOnAtAnyVersion,
+    /// A client gives a running program the pages of another version, without asking whether its lock still stands.
+    RunReadsAnyVersion,
     /// A file that is made without a name is queued as an orphan at once.
     UnnamedIsAnOrphan,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.

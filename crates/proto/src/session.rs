@@ -47,9 +47,6 @@ pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
 
-/// A rank believes a session of no more running programs than this, and as many that it writes.
-pub const MAX_PROGRAMS: usize = 1024;
-
 /// The most inodes that one question of a census names.
 pub const MAX_CANDIDATES: usize = 4 << 10;
 
@@ -287,13 +284,8 @@ pub enum ToRank {
     },
     /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
     Withdraw(RequestId),
-    /// The client uses this program, or has lately. Each connection begins with none.
-    Uses {
-        file: Ino,
-        how: ProgramUse,
-        token: Option<OpenToken>,
-    },
-    UsesNoMore(Ino, ProgramUse),
+    /// The client does not use this lock, and will not before the rank has granted or resumed it. So the rank may take it away.
+    ProgramIdle(Ino, ProgramUse),
     /// It gets no answer unless it has been stored.
     Deposit(Deposit),
     /// Claims leases on these files' pages: the client has their cores cached, or had the leases on its last connection.
@@ -441,8 +433,8 @@ pub enum ToClient {
         file: Ino,
         lock: FileLock,
     },
-    /// This use of a program is in somebody's way. Send `Uses` again if it goes on, and `UsesNoMore` once it has ended.
-    ProgramWanted(Ino, ProgramUse),
+    /// This lock is in somebody's way. Say that its use [goes on](crate::ops::UseStep::GoOn), and give it back once that has ended.
+    ProgramWanted(crate::Handle, ProgramUse),
     /// The deposit is in the store.
     Deposited {
         rank: RankId,
@@ -481,8 +473,8 @@ pub enum ToClient {
         question: u32,
         clock: Instant,
     },
-    /// A program that the client runs is going to this rank. Join that, and so announce it there.
-    ProgramMoves(RankId),
+    /// This request for a writer's lock has been granted, and its reply will follow once that is durable.
+    MayWriteProgram(RequestId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,8 +96,7 @@ impl ToRank {
             | ToRank::WaitsNoMore { .. }
             | ToRank::Withdraw(_)
             | ToRank::Wanted { .. }
-            | ToRank::Uses { .. }
-            | ToRank::UsesNoMore(..)
+            | ToRank::ProgramIdle(..)
             | ToRank::Goodbye
             | ToRank::HasUntoldUses
             | ToRank::IsCommand
@@ -191,7 +190,7 @@ impl Query {
             | Query::ListXattrs { .. }
             | Query::Quotas { .. }
             | Query::IsSealed { .. }
-            | Query::IsRunning { .. }
+            | Query::ResumeProgram { .. }
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::TestOtherClients { .. }
@@ -237,6 +236,7 @@ impl Change {
             Change::SetAttr { .. }
             | Change::ReserveBlocks { .. }
             | Change::Lock { .. }
+            | Change::UseProgram { .. }
             | Change::Seal { .. }
             | Change::Move { .. }
             | Change::QuotaTop { .. }

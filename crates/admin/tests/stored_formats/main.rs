@@ -40,6 +40,8 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<rows::StoredCounts>("Counts row");
     layouts.add::<rows::LockTable>("Locks row");
     layouts.add::<rows::HeldLock>("Lock row");
+    layouts.add::<rows::ProgramUsers>("ProgramUsers row");
+    layouts.add::<rows::ProgramUser>("ProgramUser row");
     layouts.add::<rows::Chunk>("Chunk row");
     layouts.add::<rows::Shadow>("Shadow row");
     layouts.add::<rows::Export>("Export row");
@@ -95,12 +97,15 @@ fn keys() -> impl Iterator<Item = String> {
         Key::Arrival,
         Key::Dismantle,
         Key::Recount,
+        Key::ProgramUsers,
     ];
     let others = [
         Key::Entry(ino, name()),
         Key::Lock(ino, name()),
         Key::ShadowName(ino, name()),
         Key::Chunk(ino, 7),
+        Key::ProgramUser(ino, rankfs_proto::ops::ProgramUse::Run, 7),
+        Key::ProgramUser(ino, rankfs_proto::ops::ProgramUse::Write, 7),
         Key::Session(3, 9),
         Key::Purge(5, 6),
         Key::Freed(5, 6),

@@ -8,7 +8,6 @@ mod lock_queue;
 mod own_reads;
 mod pacing;
 mod pages;
-pub(crate) mod programs;
 mod quotas;
 mod reads;
 mod reply;
@@ -264,13 +263,27 @@ impl Client {
     /// [`core`](Client::core) afterwards: if that is still there, the hold came in time.
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
-        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go }
+        Held {
+            client: Arc::downgrade(&self.0),
+            ino,
+            release: |machine, ino| {
+                machine.let_go(ino);
+                false
+            },
+        }
     }
 
     /// For a file whose read its rank has yet to store. No expiry takes it, but it is freed if somebody deletes it.
     pub(crate) fn hold_for_note(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold_for_note(ino));
-        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go_of_note }
+        Held {
+            client: Arc::downgrade(&self.0),
+            ino,
+            release: |machine, ino| {
+                machine.let_go_of_note(ino);
+                false
+            },
+        }
     }
 
     /// For a caller that uses inodes without holding them. Before a rank purges any or has their names expire, `in_use`
@@ -311,6 +324,21 @@ impl Client {
     pub(crate) fn hold_for_writing(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.begin_writing(ino));
         Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::end_writing }
+    }
+
+    /// The file counts as run for as long as the result is kept.
+    pub(crate) fn hold_to_run(&self, ino: Ino) -> Held {
+        self.0.driver.read(|shell, _| shell.machine.begin_run(ino));
+        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::end_run }
+    }
+
+    /// See [`Call::UseProgram`].
+    pub(crate) async fn use_program(
+        &self,
+        file: rankfs_proto::Handle,
+        how: rankfs_proto::ops::ProgramUse,
+    ) -> Result<()> {
+        self.call(Call::UseProgram { file, how }).await.map(drop)
     }
 
     /// Checks a permission as a rank would for this credential, for what no rank is asked about.
@@ -484,16 +512,20 @@ impl Drop for Awaited<'_> {
 pub struct Held {
     client: Weak<Inner>,
     ino: Ino,
-    release: fn(&mut ClientMachine, Ino),
+    /// It says whether the machine has anything to do about that.
+    release: fn(&mut ClientMachine, Ino) -> bool,
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
-            client.driver.read(|shell, now| {
+            let must_poll = client.driver.read(|shell, now| {
                 shell.machine.note_use(now.wall, self.ino);
                 (self.release)(&mut shell.machine, self.ino)
             });
+            if must_poll {
+                client.driver.with(|_, _, _| ());
+            }
         }
     }
 }

@@ -53,6 +53,7 @@ pub(super) fn payer_of_call(call: &Call) -> Option<&Caller> {
         Call::Change { change: Change::Lock { lock, .. }, .. } if lock.mode == LockMode::Unlock => None,
         Call::Read { read: Read::Raw { .. } | Read::Pages { .. }, .. }
         | Call::Sync { .. }
+        | Call::UseProgram { .. }
         | Call::Close { .. } => None,
         Call::Read { caller, .. } | Call::Change { caller, .. } => Some(caller),
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Errno, Handle, Name, RankId,
     lock::FileLock,
-    ops::{Answer, MAX_PAGE_ENTRIES, ProgramUse, Query, Running},
+    ops::{Answer, MAX_PAGE_ENTRIES, Query},
 };
 
 use super::Client;
@@ -151,10 +151,6 @@ impl Client {
     /// For an inode that has been reached by a name which does not show that.
     pub async fn is_sealed(&self, caller: &Caller, node: Handle) -> Result<bool> {
         read!(self, caller, Read::IsSealed { node }, IsSealed)
-    }
-
-    pub async fn is_used_elsewhere(&self, caller: &Caller, file: Handle, how: ProgramUse) -> Result<Running> {
-        read!(self, caller, Read::IsRunning { file, how }, IsRunning)
     }
 
     pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {

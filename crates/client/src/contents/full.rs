@@ -208,7 +208,7 @@ impl Contents {
         let file = self.files.get_mut(&ino).expect("the caller has found it");
         match (std::mem::replace(&mut file.bars_seals, !file.backlog.is_empty()), file.bars_seals) {
             (false, true) => client.begin_writing(ino),
-            (true, false) => client.end_writing(ino),
+            (true, false) => _ = client.end_writing(ino),
             _ => {}
         }
     }

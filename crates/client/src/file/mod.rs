@@ -115,8 +115,9 @@ impl Files {
         if access.write && core.seal.has_marks() {
             self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
         }
-        if access.write || access.truncate {
-            file.program = self.begin_writing(caller, handle, &core).await?.filter(|_| access.write);
+        // A truncation takes the lock itself.
+        if access.write && !access.truncate {
+            self.begin_writing(handle, &core).await?;
         } else if access.execute {
             file.program = self.begin_running(caller, handle, &core).await?;
         }
@@ -214,9 +215,10 @@ impl Files {
     ) -> Result<Option<(File, Attr)>> {
         let missed_holds = self.0.client.missed_holds();
         let made = self.0.client.make(caller, dir, name, node).await?.outcome;
-        let mut file = self.share(caller, made.handle, access).made(made.clone());
+        let file = self.share(caller, made.handle, access).made(made.clone());
         if access.write {
-            file.program = self.begin_writing(caller, file.handle(), &made.core).await?;
+            // It came with the file. If it has lapsed since, the first commit takes it again.
+            _ = self.begin_writing(file.handle(), &made.core).await;
         }
         // Somebody may have removed or marked the file since, and a census have found it closed.
         if self.0.client.missed_holds() != missed_holds {
@@ -332,12 +334,6 @@ impl Files {
             self.forget_read(handle.ino);
         }
         let client = &self.0.client;
-        if set.size.is_some() && !set.opened {
-            let core = client.core(caller, handle).await?;
-            if client.may(caller, WRITE, &core).is_ok() {
-                self.begin_writing(caller, handle, &core).await?;
-            }
-        }
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
             Done::Attr(attr) if client.is_synchronous() => {
                 Ok(client.settle(attr.handle).await.map(|()| attr)?)

@@ -8,7 +8,6 @@ use rankfs_proto::{Attr, Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops:
 use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
     Client, Held, StatFs,
-    client::programs::Use,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
 };
 
@@ -21,8 +20,8 @@ pub struct File {
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
-    /// If it is a program that is being run or written.
-    pub(super) program: Option<Use>,
+    /// If it is a program that is being run.
+    pub(super) program: Option<Held>,
 }
 
 impl File {

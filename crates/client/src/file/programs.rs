@@ -1,73 +1,65 @@
-//! Which openings count as uses of a program.
+//! Which openings count as uses of a program, and so take one of its hidden locks.
 //!
 //! Linux itself runs only ELF files, and hands any other to an interpreter. Such a script counts as running only for a moment
 //! at each start, but among many nodes those moments have no gaps. So scripts are not guarded.
 
-use std::{future::ready, num::NonZero};
+use std::num::NonZero;
 
 use lru::LruCache;
 use rankfs_net::locks::Mutex;
-use rankfs_proto::{Caller, Core, Handle, Ino, Kind, ops::ProgramUse};
+use rankfs_proto::{Caller, Core, Handle, Ino, ops::ProgramUse};
 
 use super::{Access, Files, Result};
-use crate::client::programs::Use;
+use crate::Held;
 
 const ELF: &[u8] = b"\x7fELF";
-const SCRIPTS_REMEMBERED: NonZero<usize> = NonZero::new(1024).unwrap();
+const FILES_REMEMBERED: NonZero<usize> = NonZero::new(4096).unwrap();
 
-/// Files that are known to be scripts, each at one version.
-pub(super) struct Scripts(Mutex<LruCache<(Ino, u64), ()>>);
+/// Whether each of these files is a script, at one version.
+pub(super) struct Scripts(Mutex<LruCache<(Ino, u64), bool>>);
 
 impl Default for Scripts {
     fn default() -> Scripts {
-        Scripts(Mutex::new(LruCache::new(SCRIPTS_REMEMBERED)))
+        Scripts(Mutex::new(LruCache::new(FILES_REMEMBERED)))
     }
 }
 
 impl Files {
+    /// The file counts as run for as long as the result is kept.
     pub(super) async fn begin_running(
         &self,
         caller: &Caller,
         file: Handle,
         core: &Core,
-    ) -> Result<Option<Use>> {
+    ) -> Result<Option<Held>> {
+        let client = &self.0.client;
         // Nobody can write to a snapshot, and the present file of the same number is another one.
-        if self.0.client.snapshot().is_some() {
+        if client.snapshot().is_some() || Box::pin(self.is_script(caller, file, core)).await {
             return Ok(None);
         }
-        if !self.0.client.has_run_lately(file.ino) && Box::pin(self.is_script(caller, file, core)).await {
-            return Ok(None);
-        }
-        self.0.client.begin_use(caller, file, ProgramUse::Run, ready(false)).await.map(Some)
+        let run = client.hold_to_run(file.ino);
+        client.use_program(file, ProgramUse::Run).await?;
+        Ok(Some(run))
     }
 
-    pub(super) async fn begin_writing(
-        &self,
-        caller: &Caller,
-        file: Handle,
-        core: &Core,
-    ) -> Result<Option<Use>> {
-        let client = &self.0.client;
-        if core.kind != Kind::File || core.mode & 0o111 == 0 {
-            Ok(None)
-        } else if core.size == 0 {
-            client.announce_use(file.ino, ProgramUse::Write).map(Some)
-        } else {
-            let is_script = self.is_script(caller, file, core);
-            Box::pin(client.begin_use(caller, file, ProgramUse::Write, is_script)).await.map(Some)
+    /// For a file that has just been opened for writing.
+    pub(super) async fn begin_writing(&self, file: Handle, core: &Core) -> Result<()> {
+        if core.is_executable_file() {
+            Box::pin(self.0.client.use_program(file, ProgramUse::Write)).await?;
         }
+        Ok(())
     }
 
     /// One that is still empty, or cannot be read, may be either.
     async fn is_script(&self, caller: &Caller, file: Handle, core: &Core) -> bool {
         let (known, key) = (&self.0.scripts.0, (file.ino, core.version));
-        if known.lock().get(&key).is_some() {
-            return true;
+        if let Some(&is_script) = known.lock().get(&key) {
+            return is_script;
         }
-        let start = self.share(caller, file, Access::default()).read(0, ELF.len()).await;
-        let is_script = start.is_ok_and(|start| !ELF.starts_with(&start));
-        if is_script {
-            known.lock().put(key, ());
+        let start = self.share(caller, file, Access::default()).read(0, ELF.len()).await.unwrap_or_default();
+        let is_script = !ELF.starts_with(&start);
+        if is_script || start == ELF {
+            known.lock().put(key, is_script);
         }
         is_script
     }

@@ -6,7 +6,7 @@ use rankfs_proto::{
     content::Extent,
     load::Tag,
     lock::FileLock,
-    ops::{Answer, Change, Outcome, ProgramUse, Query, Running},
+    ops::{Answer, Change, Outcome, ProgramUse, Query},
     snapshot::SnapshotId,
 };
 
@@ -92,6 +92,12 @@ pub enum Call {
         caller: Caller,
         of: Option<Handle>,
     },
+    /// Gives [`Value::Done`] once the client has this lock, and fails with `TextBusy` if another uses the file in the opposite way.
+    /// It lasts while the file counts as [run](super::ClientMachine::begin_run), or as [written](super::ClientMachine::begin_writing).
+    UseProgram {
+        file: Handle,
+        how: ProgramUse,
+    },
     /// Fails open reads and later calls, waits up to `patience` for every change to be safe, and ends
     /// the sessions. Its result is that of a sync.
     Close {
@@ -131,8 +137,8 @@ pub enum Read {
     Quotas { node: Handle },
     /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
     IsSealed { node: Handle },
-    /// `IsRunning`. Never cached.
-    IsRunning { file: Handle, how: ProgramUse },
+    /// `Resumed`. Only the machine itself asks this.
+    ResumeProgram { file: Handle, how: ProgramUse },
     /// `Extents`. Never cached here: they hold for as long as the file's version does.
     Extents { file: Handle, first_chunk: u64 },
     /// `Lock`.
@@ -161,7 +167,7 @@ pub enum Value {
     Lock(Option<FileLock>),
     Quotas(Vec<rankfs_proto::quota::Quota>),
     IsSealed(bool),
-    IsRunning(Running),
+    Resumed(Option<u64>),
     Usage(Usage),
     Raw(Answer),
     /// `outcome` may be an `Error`, but is never `Moved`. If `early`, a [`Notice::Settled`] follows.

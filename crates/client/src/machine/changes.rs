@@ -32,6 +32,9 @@ impl ClientMachine {
         if order.alters_files() && self.is_in_doubt(self.env.now) {
             return self.rest(order, LOOK_AT_DOUBTS_EVERY);
         }
+        if self.env.programs.holds_up(&order.change) {
+            return self.rest(order, TICK);
+        }
         order.is_withdrawn = false;
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
@@ -92,6 +95,11 @@ impl ClientMachine {
             && let Some(cargo) = session.window.get(id).and_then(|sent| Cargo::of(sent, &outcome))
         {
             self.note_carried(session.id, cargo);
+        }
+        if let Some(session) = self.sessions.get(&rank).filter(|_| early.is_some())
+            && let Some(sent) = session.window.get(id).filter(|sent| sent.early.is_none())
+        {
+            self.env.programs.note_answer(&sent.order, &outcome, Some(session.id), self.env.now);
         }
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
@@ -188,7 +196,14 @@ impl ClientMachine {
             let (change, detours) = (Change::clone(given), sent.order.detours + 1);
             return self.place(Order { change, detours, given: None, ..sent.order });
         }
+        if let Ok(outcome) = &fate {
+            let through = self.is_live(session).then_some(session);
+            self.env.programs.note_answer(&sent.order, outcome, through, self.env.now);
+        }
         match fate {
+            Ok(Outcome::Error(Errno::TextBusy)) if sent.order.change.alters_contents() => {
+                self.bar_change(sent.order)
+            }
             Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
             Ok(Outcome::Error(Errno::LockLost)) => self.on_lock_missing(session, sent.order),
             Ok(Outcome::Error(Errno::Again)) if sent.order.is_withdrawn => self.place(sent.order),
@@ -261,6 +276,7 @@ fn update_handles(change: &mut Change, routes: &Routes) {
         | Change::SetAttr { node: home, .. }
         | Change::SetXattr { node: home, .. }
         | Change::Write { file: home, .. }
+        | Change::UseProgram { file: home, .. }
         | Change::Lock { file: home, .. } => *home = routes.update(*home),
         Change::ReserveBlocks { rank, .. } | Change::ReleaseBlocks { rank, .. } => {
             *rank = routes.map.resolve(*rank)

@@ -9,6 +9,7 @@ use rankfs_proto::{
 use super::{
     Casualty, ClientMachine, Ending, Notice, Out, SessionEnd, SessionId, Ticket,
     changes::fate_of_early,
+    env::OWN_TICKETS,
     session::{Asked, Purpose, Session},
     syncs::verdict,
     window::Window,
@@ -38,6 +39,7 @@ impl ClientMachine {
         let Some(mut session) = self.sessions.remove(&rank) else { return };
         self.lenders.retain(|lender| *lender != rank);
         self.env.pages.doubt(rank);
+        self.env.programs.end_session(session.id);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();
         let unsent = session.window.take_unsent();
@@ -101,6 +103,7 @@ impl ClientMachine {
     }
 
     pub(super) fn fail_reads(&mut self, error: &Error) {
+        self.env.programs.review_all_soon();
         let mut reads: Vec<_> = self.reads.drain().map(|(ticket, _)| ticket).collect();
         reads.extend(self.tallies.take_tickets());
         reads.sort_unstable();
@@ -176,7 +179,13 @@ impl ClientMachine {
                 _ => false,
             };
         let session = &self.sessions[&rank];
-        if stays_known && session.is_idle() && session.stays == 0 && !self.locks.any_through(session.id) {
+        let has_programs = self.env.programs.move_from(session.id, self.env.now);
+        if stays_known
+            && !has_programs
+            && session.is_idle()
+            && session.stays == 0
+            && !self.locks.any_through(session.id)
+        {
             mark!("client: left a retiring rank");
             return self.end_session(rank, Ending::Retired, None);
         }
@@ -227,11 +236,15 @@ impl ClientMachine {
             let told = sent.told();
             let misled = sent.order.given.is_some() && fate == Ok(Outcome::Error(Errno::Stale));
             if told.is_some()
-                || !(misled || matches!(fate, Ok(Outcome::Moved(_) | Outcome::Error(Errno::LockLost))))
+                || !(misled
+                    || matches!(
+                        fate,
+                        Ok(Outcome::Moved(_) | Outcome::Error(Errno::LockLost | Errno::TextBusy))
+                    ))
             {
                 let fate = told.clone().map_or(fate.clone(), |told| fate_of_early(told, fate.clone()));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
-                casualties.extend((!self.is_giving_back(ticket)).then_some(Casualty {
+                casualties.extend((!OWN_TICKETS.contains(&ticket)).then_some(Casualty {
                     ticket,
                     change,
                     told,

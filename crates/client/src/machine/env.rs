@@ -96,6 +96,11 @@ impl Env {
         self.serial
     }
 
+    /// For a request that the machine makes by itself.
+    pub fn own_ticket(&mut self) -> Ticket {
+        OWN_TICKETS.start + self.next_serial()
+    }
+
     pub fn wake_by(&mut self, time: Instant) {
         self.wake = self.wake.min(time);
     }
@@ -155,11 +160,16 @@ impl Env {
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
         self.waits.end(ticket, self.now);
-        if !self.kept.on_finish(ticket, &result, self.now) {
+        if let Some(result) = self.programs.on_finish(ticket, result)
+            && !self.kept.on_finish(ticket, &result, self.now)
+        {
             self.notices.push_back(Notice::Done { ticket, result });
         }
     }
 }
+
+/// Above those of the machine's callers, and below those of the [contents](crate::contents::FIRST_TICKET).
+pub(super) const OWN_TICKETS: std::ops::Range<Ticket> = 1 << 62..crate::contents::FIRST_TICKET;
 
 /// `first`, doubled for each failure, up to `most`.
 pub(super) fn backoff(first: Duration, failures: u32, most: Duration) -> Duration {

@@ -25,7 +25,7 @@ use rankfs_proto::{
     probe::Breach,
 };
 
-use super::{Call, ClientMachine, Read, SessionId, Ticket, Value};
+use super::{Call, ClientMachine, Read, SessionId, Ticket, Value, env::OWN_TICKETS};
 use crate::{Result, lock_set::LockSet};
 
 const RETURNS_BEFORE_KEEPING: u32 = 3;
@@ -34,8 +34,6 @@ const WANTED_FOR: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// For one file. Each is given back by a request of its own.
 const MOST_KEPT: usize = 256;
-/// Those requests' tickets, which no caller's reach.
-const FIRST_OWN_TICKET: Ticket = 1 << 62;
 
 pub type LockOwner = (LockFamily, u64);
 
@@ -78,7 +76,7 @@ impl KeptLocks {
     /// For the end of any call. Says whether it was one of our own, of which no caller knows.
     pub fn on_finish(&mut self, ticket: Ticket, result: &Result<Value>, now: Instant) -> bool {
         let Some((ino, lock)) = self.open.remove(&ticket) else { return false };
-        if ticket < FIRST_OWN_TICKET {
+        if ticket < OWN_TICKETS.start {
             // The time that its rank took is no absence.
             let habit = self.files.get_mut(&ino).and_then(|file| file.owners.get_mut(&owner(&lock)));
             habit.into_iter().for_each(|habit| habit.until = now + KEPT_FOR);
@@ -165,7 +163,7 @@ impl ClientMachine {
         };
         let (ino, now) = (handle.ino, self.env.now);
         // One of our own unlocks can outlive its lock's session, and must not land on a new lock.
-        let mut giving_back = self.env.kept.open.range(FIRST_OWN_TICKET..).map(|(_, open)| open);
+        let mut giving_back = self.env.kept.open.range(OWN_TICKETS.start..).map(|(_, open)| open);
         if giving_back.any(|(of, open)| *of == ino && open.owner == lock.owner && open.overlaps(&lock)) {
             self.env.kept.waiting.push((ticket, call));
             return None;
@@ -302,14 +300,14 @@ impl ClientMachine {
         for lock in locks {
             let file = &self.env.kept.files[&ino];
             let (caller, file) = (file.owners[&owner(&lock)].caller.clone(), file.handle);
-            let ticket = FIRST_OWN_TICKET + self.env.next_serial();
+            let ticket = self.env.own_ticket();
             self.env.kept.open.insert(ticket, (ino, lock));
             self.start(Call::Change { caller, change: Change::Lock { file, lock }, session: None }, ticket);
         }
     }
 
     pub(super) fn is_giving_back(&self, ticket: Ticket) -> bool {
-        ticket >= FIRST_OWN_TICKET && self.env.kept.open.contains_key(&ticket)
+        ticket >= OWN_TICKETS.start && self.env.kept.open.contains_key(&ticket)
     }
 
     /// For an owner that closes the file. Says whether any lock is kept for it, which its next unlock then gives back.

@@ -21,7 +21,7 @@
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
-//! | `programs` | tells the ranks which programs run here |
+//! | `programs` | the hidden locks on the programs that run here, or are written |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
 //! | `meter` | counts requests by user and job, and says how long a limited one must wait |
@@ -87,6 +87,7 @@ use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
+    ops::{Change, ProgramUse},
     session::{RequestId, ToClient},
     time::CACHE_LEASE,
     token::OpenToken,
@@ -231,7 +232,9 @@ impl ClientMachine {
             Call::Close { .. } => unreachable!("it goes to no rank"),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
-                self.env.sync_habit.note_change();
+                if !matches!(change, Change::UseProgram { .. }) {
+                    self.env.sync_habit.note_change();
+                }
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
                 self.place(Order {
                     ticket,
@@ -250,6 +253,7 @@ impl ClientMachine {
                     is_withdrawn: false,
                 });
             }
+            Call::UseProgram { file, how } => self.use_program(ticket, file, how),
             Call::Sync { caller, of } => self.start_sync(ticket, &caller, of),
         }
     }
@@ -257,7 +261,11 @@ impl ClientMachine {
     /// For a call whose caller has gone. A read ends, so that killed jobs leave nothing behind while a rank is down.
     /// A change of names, attributes or length happens only if a rank makes it before its deadline, lest it undo what a rerun has done.
     pub fn abandon(&mut self, ticket: Ticket) {
-        if self.reads.remove(&ticket).is_some() || self.abandon_sync(ticket) || self.abandon_change(ticket) {
+        if self.reads.remove(&ticket).is_some()
+            || self.abandon_sync(ticket)
+            || self.abandon_change(ticket)
+            || self.env.programs.abandon(ticket)
+        {
             self.env.finish(ticket, Err(Error::Abandoned));
         }
     }
@@ -302,10 +310,13 @@ impl ClientMachine {
         *self.writing.entry(file).or_default() += 1;
     }
 
-    pub fn end_writing(&mut self, file: Ino) {
+    /// Says whether a poll must follow.
+    pub fn end_writing(&mut self, file: Ino) -> bool {
         if let Some(writers @ 2..) = self.writing.remove(&file) {
             self.writing.insert(file, writers - 1);
+            return false;
         }
+        self.env.programs.review_soon((file, ProgramUse::Write))
     }
 
     /// Keeps the client from ending a session of its own accord, until as many calls of `end_stay`.
@@ -540,8 +551,8 @@ impl ClientMachine {
                     };
                 }
             }
-            ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
-            ToClient::ProgramMoves(to) => self.follow_program(to),
+            ToClient::ProgramWanted(file, how) => self.on_program_wanted(file, how),
+            ToClient::MayWriteProgram(id) => self.on_may_write_program(rank, id),
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);
@@ -561,6 +572,8 @@ impl ClientMachine {
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
         session.on_welcome(&mut self.env);
+        let session = session.id;
+        self.repeat_idle_programs(session);
     }
 
     fn on_closed(&mut self, conn: Conn) {
@@ -611,7 +624,7 @@ impl ClientMachine {
         self.tick_recalls();
         self.tallies.tick(&mut self.env);
         self.tick_censuses();
-        self.withdraw_programs(self.env.now);
+        self.env.programs.review_all_soon();
         self.tick_endings();
         self.env.wake = self.env.wake.max(self.env.now + TICK);
     }
@@ -657,6 +670,7 @@ impl Machine for ClientMachine {
         }
         self.place_held_changes();
         self.follow_kept_locks();
+        self.follow_programs();
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();

@@ -209,6 +209,7 @@ impl ClientMachine {
         let is_new = self.env.pages.leases.get(&file.ino).is_none_or(|&it| it == (rank, State::OnlySize));
         let may_claim = is_new && !alone && !self.env.config.confined && self.env.config.snapshot.is_none();
         let core = self.table_of(file).filter(|_| may_claim).and_then(|table| table.core(file.ino));
+        let core = core.filter(|core| !self.env.programs.doubts_run(file.ino, core.version));
         match self.sessions.get(&rank).filter(|_| core.is_some()) {
             Some(session) => {
                 mark!("client: claims a lease on pages");

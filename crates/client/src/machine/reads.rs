@@ -68,7 +68,7 @@ impl OpenRead {
             Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
             Read::Quotas { node } => (node, Query::Quotas { node: node.ino }),
             Read::IsSealed { node } => (node, Query::IsSealed { node: node.ino }),
-            Read::IsRunning { file, how } => (file, Query::IsRunning { file: file.ino, how }),
+            Read::ResumeProgram { file, how } => (file, Query::ResumeProgram { file: file.ino, how }),
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::TestOtherClients { file, lock } => (file, Query::TestOtherClients { file: file.ino, lock }),
@@ -282,6 +282,10 @@ impl ClientMachine {
                     open.value(handle, &node)
                 }
             },
+            Answer::Node(node) if matches!(open.read, Read::Pages { file, .. } if self.env.programs.doubts_run(file.ino, node.core.value.version)) =>
+            {
+                return self.resume_after(ticket, open, super::TICK);
+            }
             Answer::Node(node) => open.value(Handle { rank, ..open.query().0 }, &node),
             Answer::Error(errno) => Err(errno.into()),
             Answer::Entry(entry) => Ok(Value::Entry(entry)),
@@ -298,7 +302,7 @@ impl ClientMachine {
             Answer::Extents { core, extents, next_chunk } => {
                 Ok(Value::Extents(Extents { core: core.value, extents, next_chunk }))
             }
-            Answer::IsRunning(is_running) => Ok(Value::IsRunning(is_running)),
+            Answer::Resumed(version) => Ok(Value::Resumed(version)),
             Answer::Quota(QuotaAnswer::Quotas(quotas)) => Ok(Value::Quotas(quotas)),
             Answer::IsSealed(is_sealed) => Ok(Value::IsSealed(is_sealed)),
             Answer::Lock(lock) => Ok(Value::Lock(lock)),
@@ -362,8 +366,14 @@ impl ClientMachine {
         self.env.finish(ticket, result.map_err(Into::into));
     }
 
-    fn detour(&mut self, ticket: Ticket, mut open: OpenRead) {
-        let Some(rest) = routes::rest(open.round) else { return self.ask(ticket, open) };
+    fn detour(&mut self, ticket: Ticket, open: OpenRead) {
+        match routes::rest(open.round) {
+            Some(rest) => self.resume_after(ticket, open, rest),
+            None => self.ask(ticket, open),
+        }
+    }
+
+    fn resume_after(&mut self, ticket: Ticket, mut open: OpenRead, rest: std::time::Duration) {
         open.resume_at = Some(self.env.now + rest);
         self.env.wake_by(self.env.now + rest);
         self.reads.insert(ticket, open);

@@ -60,7 +60,7 @@ impl Seen {
             | LockAwaited { .. }
             | LockFree { .. }
             | ProgramWanted(..)
-            | ProgramMoves(_) => {}
+            | MayWriteProgram(_) => {}
         }
     }
 
@@ -85,7 +85,7 @@ impl Seen {
             Sealed { page, .. } => self.note(page.entries.iter().map(|it| it.attr.handle.ino)),
             Error(_) | Moved(_) | NoShadow | Node(_) | Bytes(_) | Names(_) | Extents { .. } | Lock(_) => {}
             Usage { .. } | Rows { .. } | Report(_) | Writers(_) | Snapshots(_) => {}
-            IsSealed(_) | Quota(_) | IsRunning(_) | NotNoted(_) => {}
+            IsSealed(_) | Quota(_) | Resumed(_) | NotNoted(_) => {}
         }
     }
 }

@@ -236,7 +236,6 @@ impl Session {
         if env.config.is_command || env.config.snapshot.is_some() {
             self.link.send(ToRank::IsCommand, env);
         }
-        env.programs.announcements().into_iter().for_each(|message| self.link.send(message, env));
         self.replay(env);
         // A snapshot never changes, so no rank keeps track of who has cached it.
         let capabilities = if env.config.snapshot.is_none() { self.cache.reclaim() } else { Vec::new() };

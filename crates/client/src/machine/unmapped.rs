@@ -67,7 +67,7 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::GetXattr { node, .. }
             | Read::Quotas { node }
             | Read::IsSealed { node }
-            | Read::IsRunning { file: node, .. }
+            | Read::ResumeProgram { file: node, .. }
             | Read::ListXattrs { node } => node.rank,
             Read::Extents { file, .. }
             | Read::Pages { file, .. }
@@ -78,6 +78,7 @@ fn highest_rank(call: &Call) -> RankId {
             Read::Usage => 0,
         },
         Call::Change { change, .. } => change.home().rank.max(change.other().map_or(0, |other| other.rank)),
+        Call::UseProgram { file, .. } => file.rank,
         Call::Sync { .. } | Call::Close { .. } => 0,
     }
 }

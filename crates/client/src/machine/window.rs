@@ -74,10 +74,15 @@ impl Order {
         !matches!(
             self.change,
             Change::Lock { .. }
+                | Change::UseProgram { .. }
                 | Change::ReserveBlocks { .. }
                 | Change::ReleaseBlocks { .. }
                 | Change::Write { write: Write { kind: WriteKind::Compact { .. }, .. }, .. }
         )
+    }
+
+    pub fn alters_contents_of(&self, file: Ino) -> bool {
+        self.change.alters_contents() && self.change.home().ino == file
     }
 
     pub fn is_wanted(&self) -> bool {

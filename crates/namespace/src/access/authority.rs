@@ -4,7 +4,7 @@ use rankfs_proto::{
     Caller, Errno, Handle, Identity, Role,
     control::RankMap,
     manage::Manage,
-    ops::{Change, Query, SetAttr},
+    ops::{Change, ProgramUse, Query, SetAttr, UseStep},
     probe::Breach,
     seal::SealStep,
     snapshot::SnapshotRequest,
@@ -43,7 +43,9 @@ pub fn needs(change: &Change) -> Option<(Handle, Access)> {
         Change::Seal { node: file, step: SealStep::OpenForWriting }
         | Change::Write { file, .. }
         | Change::SetAttr { node: file, set: SetAttr { opened: true, .. } } => Some((file, Access::Write)),
-        Change::Lock { file, .. } => Some((file, Access::Read)),
+        Change::UseProgram { step: UseStep::End, .. } => None,
+        Change::UseProgram { file, how: ProgramUse::Write, .. } => Some((file, Access::Write)),
+        Change::Lock { file, .. } | Change::UseProgram { file, .. } => Some((file, Access::Read)),
         _ => None,
     }
 }
@@ -83,7 +85,7 @@ pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {
         | Change::Seal { step: SealStep::MakePermanent, .. } => {
             require(identity.role == Role::Admin, Errno::NotPermitted)
         }
-        Change::Lock { .. } => Ok(()),
+        Change::Lock { .. } | Change::UseProgram { how: ProgramUse::Run, .. } => Ok(()),
         _ => require(!identity.read_only, Errno::ReadOnly),
     }
 }

@@ -9,7 +9,7 @@ use rankfs_proto::{
     Caller, Errno, Handle, Identity, Ino, Kind, Name,
     access::is_closed_under_squash,
     manage::Manage,
-    ops::{Change, Query},
+    ops::{Change, Query, UseStep},
     seal::Span,
 };
 
@@ -65,7 +65,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::ListXattrs { node }
         | Query::Quotas { node }
         | Query::IsSealed { node }
-        | Query::IsRunning { file: node, .. }
+        | Query::ResumeProgram { file: node, .. }
         | Query::Extents { file: node, .. }
         | Query::Pages { file: node, .. }
         | Query::AwaitLock { file: node, .. }
@@ -148,6 +148,8 @@ pub fn hold_to(grounds: Plan, plan: &mut Plan) {
 fn judge_change(view: &mut View, identity: &Identity, caller: &Caller, change: &Change) -> Step<bool> {
     let home = match *change {
         Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => return Ok(false),
+        // It drops only the client's own lock, whose file may have left the path since.
+        Change::UseProgram { step: UseStep::End, .. } => return Ok(false),
         Change::Write { file, .. } => file,
         _ => view.home(change.home().ino)?.handle(),
     };

@@ -9,7 +9,8 @@ use smallvec::{SmallVec, smallvec};
 use crate::{
     changes::Xattrs,
     rows::{
-        HeldLock, Key, LockTable, Mark, Outline, Place, Purge, Shadow, Stage, StoredCounts, decode, is_hidden,
+        HeldLock, Key, LockTable, Mark, Outline, Place, ProgramUser, ProgramUsers, Purge, Shadow, Stage,
+        StoredCounts, decode, is_hidden,
     },
 };
 
@@ -115,6 +116,8 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Dismantle(dir) => (dir, Says::Unfinished("is being deleted with its sealed tree".into())),
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),
+        Key::ProgramUsers(ino) => (ino, decode::<ProgramUsers>(value).map(|_| Says::Part)?),
+        Key::ProgramUser(ino, ..) => (ino, decode::<ProgramUser>(value).map(|_| Says::Part)?),
         Key::Chunk(ino, _) => {
             (ino, Says::Chunk { end: decode::<Outline>(value)?.extents.last().map_or(0, Extent::end) })
         }

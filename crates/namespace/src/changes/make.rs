@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{NewNode, Outcome},
 };
 
-use super::Author;
+use super::{Author, programs};
 use crate::{
     rows::{Directory, Inode, Key, StoredCounts},
     stop::{Step, require},
@@ -49,6 +49,7 @@ pub(super) fn add(view: &mut View, author: &Author, mut dir: Node, name: &Name, 
         shadows::settle(view, &mut node, dir.handle())?;
     } else {
         view.save(&node)?;
+        programs::lock_if_executable(view, author, &node)?;
     }
     view.part(rank).inodes_added += 1;
     if name.is_empty() {

@@ -6,6 +6,7 @@ mod link;
 mod lock;
 mod make;
 mod placement;
+pub mod programs;
 mod quota;
 mod rename;
 mod rmdir;
@@ -59,6 +60,7 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
         Change::ReleaseBlocks { ids, .. } => Ok(blocks::release(view, author, ids)),
         Change::ReserveBlocks { .. } => unreachable!("it needs no rows, and is made without them"),
         Change::Lock { file, lock } => lock::lock(view, author, file.ino, lock),
+        Change::UseProgram { .. } => unreachable!("it needs the rank's memory too, and is run with that"),
         Change::Move { dir, to, pinned } => placement::start_move(view, dir.ino, *to, *pinned),
         Change::Seal { node, step } => seal::seal(view, author, node.ino, step),
         Change::QuotaTop { dir, tree } => quota::set_top(view, dir.ino, *tree),

@@ -9,7 +9,7 @@ use rankfs_proto::{
     powers::CHOWN,
 };
 
-use super::{Author, xattr::drop_capabilities};
+use super::{Author, programs, xattr::drop_capabilities};
 use crate::{
     stop::{Step, require},
     view::{Adjust, Node, View},
@@ -60,6 +60,9 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
 
     if *core != old {
         view.save(&node)?;
+    }
+    if set.size.is_some() {
+        programs::guard_change(view, author, &node)?;
     }
     if node.is_directory() && matches!(set.mtime, Some(SetTime::To(_))) {
         // A transaction that comes before this, but is applied after it, would move the time again.

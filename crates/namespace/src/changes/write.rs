@@ -12,7 +12,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    Author, blocks,
+    Author, blocks, programs,
     setattr::{check_times, drop_privileges},
 };
 use crate::{
@@ -36,6 +36,9 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         view.home(file.ino)?
     } else {
         view.prefetch_remote_counts(file);
+        if view.map.resolve(file.rank) != view.rank {
+            view.prefetch(view.map.resolve(file.rank), Key::ProgramUsers(file.ino));
+        }
         view.node(file)?
     };
     file.check_has_contents()?;
@@ -50,6 +53,10 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     if file.rank != view.rank {
         // The times in the reply follow from the old ones, so nobody may set those before the write commits.
         view.exact_counts(&file)?;
+    }
+
+    if write.alters_contents() {
+        programs::guard_change(view, author, &file)?;
     }
 
     file.inode.core.version += 1;

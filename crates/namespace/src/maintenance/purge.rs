@@ -187,7 +187,9 @@ fn load_orphans(view: &mut View, items: &[Item], shunned: &BTreeSet<RankId>) -> 
             if may_have_chunks(&orphan) {
                 view.prefetch_rows_of(ino);
             } else {
-                [Key::Counts(ino), Key::Locks(ino)].into_iter().for_each(|key| view.prefetch(view.rank, key));
+                [Key::Counts(ino), Key::Locks(ino), Key::ProgramUsers(ino)]
+                    .into_iter()
+                    .for_each(|key| view.prefetch(view.rank, key));
             }
             orphans.insert(ino, orphan);
         }
@@ -319,7 +321,10 @@ fn purge_orphan(
     view.plan.local.inodes_added -= 1;
     view.delete(view.rank, Key::Inode(orphan.ino))?;
     view.delete(view.rank, Key::Counts(orphan.ino))?;
-    if may_have_chunks(orphan) || view.peek_raw(view.rank, &Key::Locks(orphan.ino))?.is_some() {
+    if may_have_chunks(orphan)
+        || view.peek_raw(view.rank, &Key::Locks(orphan.ino))?.is_some()
+        || view.peek_raw(view.rank, &Key::ProgramUsers(orphan.ino))?.is_some()
+    {
         return purge_rows(view, orphan.ino, &Key::Target(orphan.ino).encode());
     }
     // A scan must visit every layer, which costs more than all the rest of this.

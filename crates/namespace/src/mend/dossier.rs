@@ -202,7 +202,9 @@ impl Mender<'_> {
     }
 
     fn drop_doubtful_locks(&mut self, dossier: &Dossier, owner: RankId) {
-        let is_lock = |(_, key): &&(RankId, Key)| matches!(key, Key::Locks(_) | Key::Lock(..));
+        let is_lock = |(_, key): &&(RankId, Key)| {
+            matches!(key, Key::Locks(_) | Key::Lock(..) | Key::ProgramUsers(_) | Key::ProgramUser(..))
+        };
         let has_lost_some = dossier.lost.iter().any(|row| is_lock(&row));
         if has_lost_some {
             self.at(owner).has_lost_locks = true;

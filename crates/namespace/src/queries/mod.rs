@@ -9,7 +9,7 @@ mod sealed;
 
 use rankfs_proto::{
     Caller, Errno, Identity,
-    ops::{Answer, Query, Running},
+    ops::{Answer, Query},
 };
 
 pub use self::sealed::{ReadyPages, find_writer};
@@ -70,7 +70,7 @@ pub fn run(view: &mut View, ready: &ReadyPages, reader: &Reader, query: &Query) 
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
         Query::IsSealed { node } => sealed::is_sealed(view, *node),
         // Only the rank knows who runs it, and this finds out whether it is the right one to ask.
-        Query::IsRunning { file, .. } => view.home(*file).map(|_| Answer::IsRunning(Running::No)),
+        Query::ResumeProgram { .. } => Err(Errno::Invalid.into()),
         Query::Writers { .. }
         | Query::Quotas { .. }
         | Query::ManageQuotas(_)

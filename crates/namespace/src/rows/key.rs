@@ -1,7 +1,7 @@
 //! What names a row, and the order in which rows are stored.
 
 use rankfs_database::{Key as RawKey, Seq};
-use rankfs_proto::{Ino, Name, RankId, Resource, TxnId};
+use rankfs_proto::{Ino, Name, RankId, Resource, TxnId, ops::ProgramUse};
 use serde::{Deserialize, Serialize};
 
 use super::{SessionNo, decode, encode};
@@ -53,7 +53,14 @@ pub enum Key {
     Dismantle(Ino),
     /// A [`Recount`](super::Recount).
     Recount(Ino),
+    /// [`ProgramUsers`](super::ProgramUsers), if any client has one of the file's locks for running or writing it.
+    ProgramUsers(Ino),
+    /// A [`ProgramUser`](super::ProgramUser): this client's lock.
+    ProgramUser(Ino, ProgramUse, u64),
 }
+
+/// These rows lie among a file's locks, behind every index of those.
+const PROGRAM: u8 = u8::MAX;
 
 /// A key's first byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +114,10 @@ impl Key {
             Key::Marks(ino) => Table::Inodes.key(ino.0, &[3], &[0]),
             Key::Locks(ino) => Table::Inodes.key(ino.0, &[4], &[]),
             Key::Lock(ino, place) => Table::Inodes.key(ino.0, &[4], place),
+            Key::ProgramUsers(ino) => Table::Inodes.key(ino.0, &[4, PROGRAM], &[]),
+            Key::ProgramUser(ino, how, client) => {
+                Table::Inodes.key(ino.0, &[4, PROGRAM, *how as u8], &client.to_be_bytes())
+            }
             Key::Chunk(ino, index) => Table::Inodes.key(ino.0, &[5], &index.to_be_bytes()),
             Key::Shadow(ino) => Table::Shadows.key(ino.0, &[], &[]),
             Key::ShadowName(dir, name) => Table::ShadowNames.key(dir.0, &[], name),
@@ -138,6 +149,9 @@ impl Key {
             (2, [3]) => Key::Xattrs(ino),
             (2, [3, 0]) => Key::Marks(ino),
             (2, [4]) => Key::Locks(ino),
+            (2, [4, PROGRAM]) => Key::ProgramUsers(ino),
+            (2, [4, PROGRAM, 0, client @ ..]) => Key::ProgramUser(ino, ProgramUse::Run, index(client)?),
+            (2, [4, PROGRAM, 1, client @ ..]) => Key::ProgramUser(ino, ProgramUse::Write, index(client)?),
             (2, [4, place @ ..]) => Key::Lock(ino, Name::new(place)),
             (2, [5, rest @ ..]) => Key::Chunk(ino, index(rest)?),
             (3, []) => Key::Shadow(ino),
@@ -166,6 +180,7 @@ impl Key {
     pub fn bulk_owner(&self) -> Option<Ino> {
         match *self {
             Key::Locks(ino) | Key::Lock(ino, _) | Key::Chunk(ino, _) => Some(ino),
+            Key::ProgramUsers(ino) | Key::ProgramUser(ino, ..) => Some(ino),
             _ => None,
         }
     }
@@ -197,6 +212,7 @@ impl Key {
             | Key::Shadow(ino) => Resource::core(*ino),
             Key::Counts(ino) => Resource::counts(*ino),
             Key::Lock(ino, _) => Key::Locks(*ino).resource(),
+            Key::ProgramUser(ino, ..) => Key::ProgramUsers(*ino).resource(),
             _ => Resource::name(Ino(0), &self.encode()),
         }
     }
@@ -224,6 +240,9 @@ mod tests {
             Key::Xattrs(ino),
             Key::Locks(ino),
             Key::Lock(ino, name.clone()),
+            Key::ProgramUsers(ino),
+            Key::ProgramUser(ino, ProgramUse::Run, 7),
+            Key::ProgramUser(ino, ProgramUse::Write, 7),
             Key::Chunk(ino, 7),
             Key::Shadow(ino),
             Key::ShadowName(ino, name),

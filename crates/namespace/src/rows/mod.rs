@@ -7,7 +7,7 @@ mod seals;
 
 use rankfs_database::{Key as RawKey, Seq, Value};
 use rankfs_proto::{
-    Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock, snapshot::SnapshotId,
+    Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock, ops::ProgramUse, snapshot::SnapshotId,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
@@ -241,6 +241,28 @@ pub struct HeldLock {
     pub rank: RankId,
     pub session: SessionNo,
     pub lock: FileLock,
+}
+
+/// The head of a file's locks for running and writing it. One read of it shows most files to have none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramUsers {
+    pub runners: u32,
+    pub writers: u32,
+    /// The client at which the search for the locks of ended sessions goes on.
+    pub sweep_from: u64,
+}
+
+impl ProgramUsers {
+    pub fn count(&mut self, how: ProgramUse) -> &mut u32 {
+        if how == ProgramUse::Run { &mut self.runners } else { &mut self.writers }
+    }
+}
+
+/// The session with which one of those locks ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramUser {
+    pub rank: RankId,
+    pub session: SessionNo,
 }
 
 /// Something to delete once no client can still be using it.

@@ -186,12 +186,11 @@ impl<'v, 'a> FileLocks<'v, 'a> {
     }
 
     fn has_ended(&mut self, held: &HeldLock) -> Step<bool> {
-        let (rank, key) = (self.view.map.resolve(held.rank), Key::Session(held.rank, held.session));
-        if self.view.peek_raw(rank, &key)?.is_some() {
-            return Ok(false);
+        let has_ended = self.view.has_session_ended(held.rank, held.session)?;
+        if has_ended {
+            mark!("rank: drops the file lock of an ended session");
         }
-        mark!("rank: drops the file lock of an ended session");
-        self.view.rely_on(rank, key).map(|()| true)
+        Ok(has_ended)
     }
 
     fn keys(&self, held: &HeldLock) -> Vec<Key> {

@@ -33,7 +33,7 @@ pub use self::{
 };
 use crate::{
     budget::{Budget, cost_of_row},
-    rows::{self, Key, Place, Table},
+    rows::{self, Key, Place, SessionNo, Table},
     stop::{Obstacle, Step, Stop},
 };
 
@@ -216,6 +216,15 @@ impl<'a> View<'a> {
         Ok(())
     }
 
+    /// Whether a lock that was taken through this session counts for nothing any more.
+    pub fn has_session_ended(&mut self, rank: RankId, session: SessionNo) -> Step<bool> {
+        let (rank, key) = (self.map.resolve(rank), Key::Session(rank, session));
+        if self.peek_raw(rank, &key)?.is_some() {
+            return Ok(false);
+        }
+        self.rely_on(rank, key).map(|()| true)
+    }
+
     /// Starts on a row that will be needed, so that it comes together with the others.
     pub fn prefetch(&mut self, rank: RankId, key: Key) {
         if self.budget.spend(1).is_err() {
@@ -344,6 +353,8 @@ impl<'a> View<'a> {
                     self.plan.parents.push(dir.parent);
                 }
             }
+            // No client caches them, and a start must not cost its neighbours their lease on the directory.
+            Key::ProgramUsers(_) | Key::ProgramUser(..) => revokes = false,
             _ => {}
         }
         self.plan.safe_only |= matches!(key, Key::Shadow(_) | Key::Export(_) | Key::Locks(_));
@@ -387,6 +398,8 @@ impl<'a> View<'a> {
             | Key::Marks(ino)
             | Key::Locks(ino)
             | Key::Lock(ino, _)
+            | Key::ProgramUsers(ino)
+            | Key::ProgramUser(ino, ..)
             | Key::Chunk(ino, _) => self.whereabouts(ino)?.map(|found| found.scope),
             Key::Sweep(_)
             | Key::Gather(_)

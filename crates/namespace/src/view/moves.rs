@@ -99,6 +99,7 @@ impl View<'_> {
     fn bulk_rows(&mut self, ino: Ino, from: RawKey, most: usize) -> Step<(Rows, Option<RawKey>)> {
         // Whoever adds a lock or a chunk claims one of these.
         self.rely_on(self.rank, Key::Locks(ino))?;
+        self.rely_on(self.rank, Key::ProgramUsers(ino))?;
         self.rely_on(self.rank, Key::Inode(ino))?;
         let (mut rows, mut next, end) = (Rows::new(), Some(from), Key::bulk_of(ino).end);
         let limit = self.budget.spent_in_task().saturating_add(most);

@@ -1,6 +1,6 @@
 //! Time for live clients to say hello to a successor.
 //!
-//! Leases on pages and sizes, and the programs that run, are not journaled. A successor learns of them only as each client
+//! Leases on pages and sizes are not journaled. A successor learns of them only as each client
 //! comes back. So whatever they could stand in the way of waits a moment for that, while names and attributes are served.
 
 use std::time::Duration;

@@ -36,7 +36,7 @@ pub use self::{
     atimes::AtimeNews,
     intents::Late,
     lessor::{Lessor, Offer},
-    pages::{Cause, alters_contents},
+    pages::Cause,
     unclaimed::Unclaimed,
 };
 use self::{

@@ -209,6 +209,10 @@ impl Coherence {
     }
 
     pub fn keep_only_size(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        // The file may have left while its client was still dropping pages, and so took no notice.
+        if !self.pages.files.get(&file).is_some_and(|leases| leases.holders.contains(&no)) {
+            self.tell(cx, no, ToClient::SizeUnleased(file));
+        }
         self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
         self.pages.note_pages_dropped(cx, no, file);
     }

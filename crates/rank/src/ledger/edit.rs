@@ -195,6 +195,7 @@ pub enum Edit {
     ReadsMissed {
         until: Timestamp,
     },
+    /// Only older journals have it, and it is ignored.
     Program(Ino, Option<Runners>),
     UsageAt(RankId, Account, Amount),
     UsageAtLastPoll(Account, Amount),
@@ -295,8 +296,7 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
-            Edit::Program(file, Some(runners)) => _ = self.programs.insert(file, runners),
-            Edit::Program(file, None) => _ = self.programs.remove(&file),
+            Edit::Program(..) => {}
             Edit::UsageAt(rank, account, used) if used == Amount::default() => {
                 _ = self.usage_elsewhere.remove(&(rank, account))
             }

@@ -7,14 +7,17 @@ use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
     changes,
-    changes::Author,
+    changes::{
+        Author,
+        programs::{Contest, use_program},
+    },
     require,
 };
 use rankfs_proto::{
     Errno, Instant,
     content::inline_bytes,
     mark,
-    ops::{Change, Outcome, WriteKind},
+    ops::{Change, Outcome, UseStep, WriteKind},
     probe::Breach,
     seal::SealStep,
     session::{Proviso, Request},
@@ -24,7 +27,7 @@ use super::Rank;
 use crate::{
     coherence::Cause,
     context::Proposal,
-    host::Actor,
+    host::{Actor, operate},
     ledger::{Edit, Edits},
     tasks::{ChangeTask, Progress, Wait},
 };
@@ -91,14 +94,6 @@ impl Rank {
             self.overtaken.give_way(&mut self.cx, (no, &request.change), began)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
-            if self.programs.bars(
-                &mut self.cx,
-                (&self.sessions, self.coherence.absent()),
-                (no, &request.change),
-                &mut task.met_lock_at,
-            )? {
-                room = Err(Errno::TextBusy.into());
-            }
             let space = self.cx.db.room_for_changes();
             match request.change {
                 // As on a disk, a name that is taken gives EEXIST first, which `mkdir -p` counts on.
@@ -114,7 +109,14 @@ impl Rank {
 
         let mut edits = Edits::new();
         let actor = if replay.is_some() { Actor::Replay(no) } else { Actor::Session(no) };
-        let (ran, mut plan) = self.operate(actor, remote, |view| {
+        let rivals_lock = match request.change {
+            Change::UseProgram { file, how, .. } => Some((file.ino, how.opposite())),
+            _ => None,
+        };
+        let is_idle = |rival| rivals_lock.is_some_and(|lock| self.programs.is_idle(rival, lock));
+        let mut contest = Contest::new(&is_idle);
+        let parts = (&mut self.cx, &mut self.coherence, self.txns.locks());
+        let (ran, mut plan) = operate(parts, actor, remote, |view| {
             let mut grounds = None;
             // A replay's receipt shows that a predecessor allowed it, since no refusal is answered early.
             if let Some(time) = replay {
@@ -125,15 +127,18 @@ impl Rank {
                     .and_then(|()| permit(view, task, &author))
                     .inspect_err(|_| view.plan.safe_only = true)?;
             }
-            let outcome = match reservation {
-                Some(reservation) => {
+            let outcome = match (reservation, &request.change) {
+                (Some(reservation), _) => {
                     view.plan.safe_only = true;
                     let (edit, outcome) = reservation?;
                     edits.push(edit);
                     view.budget.count(1);
                     outcome
                 }
-                None => changes::run(view, &author, &request.change)?,
+                (None, &Change::UseProgram { file, how, step }) => {
+                    use_program(view, &author, (file.ino, how, step), &mut contest)?
+                }
+                (None, change) => changes::run(view, &author, change)?,
             };
             let moves_files = view.plan.remote.values().any(|part| part.inodes_added > 0);
             let copies = !may_copy && copied_bytes(&request.change, &view.plan) > 0;
@@ -145,6 +150,7 @@ impl Rank {
             grounds.into_iter().for_each(|grounds| confine::hold_to(grounds, &mut view.plan));
             view.count_plan().map(|()| outcome)
         });
+        let rivals = contest.rivals;
         if let Err(Stop::Wait(obstacle)) = ran
             && replay.is_some()
             && self.txns.unlock_names_for_replay(&mut self.cx, obstacle.into())
@@ -171,6 +177,10 @@ impl Rank {
                 let doubt =
                     self.ask_holder((file.ino, author.client, lock), &mut task.met_lock_at, remote)?;
                 outcome = doubt.map_or(outcome, Outcome::Error);
+            }
+            (&Change::UseProgram { file, how, step: UseStep::Begin }, Outcome::Error(Errno::TextBusy)) => {
+                let lock = (file.ino, how.opposite());
+                outcome = Outcome::Error(self.await_rivals(lock, &rivals, &mut task.met_lock_at, remote)?);
             }
             _ => {}
         }
@@ -233,7 +243,10 @@ fn copied_bytes(change: &Change, plan: &Plan) -> u64 {
 /// A full store has room only for what deletes, replaces, ends with its session or is stored already.
 fn fits(change: &Change, room: ChangesRoom) -> bool {
     match change {
-        Change::Lock { .. } | Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => true,
+        Change::Lock { .. }
+        | Change::UseProgram { .. }
+        | Change::ReserveBlocks { .. }
+        | Change::ReleaseBlocks { .. } => true,
         Change::Unlink { .. }
         | Change::Rmdir { .. }
         | Change::Rename { .. }

@@ -1,14 +1,11 @@
 //! From a plan to a journal record, and to an early reply or a safe one.
 
 use rankfs_database::Seq;
-use rankfs_namespace::{
-    Plan, Rows,
-    rows::{self, Key, Place, SessionNo},
-};
+use rankfs_namespace::{Plan, Rows, rows::SessionNo};
 use rankfs_proto::{
     Ino, Kind, RankId, TxnId,
     machine::Conn,
-    ops::{Change, Outcome, ProgramUse},
+    ops::{Change, Outcome},
     probe::Breach,
     session::{Request, RequestId, ToClient},
 };
@@ -19,7 +16,6 @@ use crate::{
     context::{Context, Proposal},
     ledger::{Edit, Edits},
     outbox::Held,
-    programs,
     tasks::{ChangeTask, Goal, Progress, Task, Wait, Work},
     txn::Seniority,
 };
@@ -38,9 +34,6 @@ impl Rank {
         if let Err(interrupt) = turn {
             return self.suspend(task, interrupt);
         }
-        if crosses_ranks && !self.may_move_programs(&proposal.plan) {
-            return self.suspend(task, Wait::Until(self.cx.now.instant + programs::LOOK_AGAIN_AFTER).into());
-        }
         if crosses_ranks {
             return self.txns.begin_transaction(&mut self.cx, task, proposal);
         }
@@ -48,24 +41,6 @@ impl Rank {
             Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
             Err(cold) => self.suspend(task, cold.into()),
         }
-    }
-
-    /// A transaction with a rank that is down waits for that anyway, and is then planned again.
-    fn may_move_programs(&mut self, plan: &Plan) -> bool {
-        let Rank { cx, txns, sessions, coherence, programs, .. } = self;
-        let mut may = true;
-        for (key, value) in &plan.local.writes {
-            if let &Key::Inode(file) = key
-                && let is_listed = cx.db.ledger().programs.contains_key(&file)
-                && (is_listed || programs.users_of(file, ProgramUse::Write).next().is_some())
-                && let Some(Place::Moved { to, .. }) = value.as_deref().and_then(rows::decode)
-                && txns.is_up(to)
-            {
-                programs.send_writers_after(cx, sessions, file, to);
-                may &= !is_listed || programs.may_leave(cx, (sessions, coherence.absent()), txns, file, to);
-            }
-        }
-        may
     }
 
     fn await_turn(&mut self, task: &Task, Proposal { plan, outcome, .. }: &Proposal) -> Progress<()> {
@@ -181,10 +156,13 @@ impl Rank {
         let scope = plan.claims.first().and_then(|claim| claim.scope);
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
-        let seq = self.record(&plan, edits, rows, early.then_some(no));
+        // A client's changes of a program keep their early replies behind its lock, since each takes that again in a replay.
+        let is_own_at_once = early || matches!(request.change, Change::UseProgram { .. });
+        let seq = self.record(&plan, edits, rows, is_own_at_once.then_some(no));
         if !early {
             self.cx.db.hurry(seq);
         }
+        self.note_program_use((no, conn), &request, &outcome);
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
         if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
             self.on_locks_changed(file.ino, no, lock);

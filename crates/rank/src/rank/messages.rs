@@ -2,21 +2,22 @@
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Identity, Instant, Message, Now,
+    Identity, Ino, Instant, Message, Now,
     control::{Control, Replays, ReplaysWanted, Vouched},
     hash::HashMap,
     machine::Conn,
     session::{Deferred, Hello, SessionToken, ToClient, ToRank},
     time::CACHE_LEASE,
-    token::Access,
+    token::{Access, OpenToken},
 };
 
 use super::Rank;
 use crate::{
     accounts::Cost,
     background::Heard,
+    context::Context,
     outbox::Link,
-    sessions::Violation,
+    sessions::{Sessions, Violation},
     tasks::Wait,
     txn::{PeerMessage, SnapshotMessage},
 };
@@ -56,17 +57,8 @@ impl Rank {
                         self.poll_for_quotas();
                     }
                     PeerMessage::QuotaChanges(changes) => self.hear_peers_usage(rank, changes.clone()),
-                    &PeerMessage::Runners { file, ref clients } => {
-                        let seq =
-                            self.programs.expect_runners(&mut self.cx, &self.sessions, file, clients.clone());
-                        self.cx.send_after(
-                            seq,
-                            conn,
-                            PeerMessage::RunnersKnown { file, clients: clients.clone() },
-                        );
-                    }
-                    PeerMessage::RunnersKnown { file, clients } => {
-                        self.programs.note_handed_over(self.cx.now.instant, *file, rank, clients.clone())
+                    &PeerMessage::ProgramWanted { session, file, how } => {
+                        self.programs.ask(&mut self.cx, &self.sessions, session, file, how)
                     }
                     PeerMessage::RateLimits(limits) => self.adopt_limits(limits.clone()),
                     PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
@@ -101,7 +93,6 @@ impl Rank {
         self.sessions.hello(&mut self.cx, &mut self.coherence, conn, identity, hello);
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
-            self.programs.forget(&self.cx, no);
             self.background.session_connected(&mut self.cx, no, conn);
             self.expect_answers(no, Heard::Other);
         }
@@ -282,7 +273,7 @@ impl Rank {
                 tokens.into_iter().for_each(|token| coherence.claim_pages(cx, no, token.file))
             }
             ToRank::MayStore { file, token } => {
-                if crate::programs::could_open(cx, sessions, no, (file, Access::Write), token) {
+                if could_write(cx, sessions, no, file, token) {
                     coherence.note_storer(no, file)
                 }
             }
@@ -316,8 +307,7 @@ impl Rank {
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
             ToRank::WaitsNoMore { file, lock } => self.leave_lock_queue(file, no, lock),
-            ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
-            ToRank::UsesNoMore(file, how) => self.programs.remove(cx, no, (file, how)),
+            ToRank::ProgramIdle(file, how) => self.programs.note_idle(no, (file, how)),
             ToRank::Withdraw(request) => {
                 sessions.withdraw(no, request);
                 cx.tasks.wake(Wait::Caller(no, request));
@@ -336,7 +326,6 @@ impl Rank {
         if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
             self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);
-            self.programs.note_welcomed(&mut self.cx, no);
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }
@@ -363,6 +352,22 @@ impl Rank {
             Some(Link::New(_) | Link::Ended(_)) | None => {}
         }
     }
+}
+
+/// Whether the session's credential allows that, as a limited one must prove by its token.
+fn could_write(
+    cx: &Context,
+    sessions: &Sessions,
+    no: SessionNo,
+    file: Ino,
+    token: Option<OpenToken>,
+) -> bool {
+    sessions.identity(no).is_some_and(|identity| {
+        let proves = |it: OpenToken| {
+            it.file == file && it.access >= Access::Write && cx.key.has_signed(&identity.name, &it)
+        };
+        (!identity.needs_tokens() || token.is_some_and(proves)) && !identity.read_only
+    })
 }
 
 fn is_upkeep(message: &ToRank) -> bool {

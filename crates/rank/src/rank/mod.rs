@@ -11,6 +11,7 @@ mod messages;
 mod outcomes;
 mod overtaken;
 mod prefetch;
+mod programs;
 mod queries;
 mod quotas;
 mod rate_limits;
@@ -196,7 +197,7 @@ impl Rank {
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
-            programs: Programs::new(&cx),
+            programs: Programs::default(),
             quotas: Member::new(now.instant, epoch, cx.db.ledger()),
             quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
             loads: Loads::new(now.instant),
@@ -361,7 +362,7 @@ impl Rank {
             self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.coherence.age_intents(self.cx.now.instant);
             self.begin_round();
-            self.programs.sweep(&mut self.cx, &self.sessions, self.coherence.absent());
+            self.programs.sweep(&self.cx);
             self.review_loads();
         }
     }

@@ -7,6 +7,7 @@ use rankfs_database::Wanted;
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
+    changes::programs,
     cost_of_row, import, queries,
     queries::{Reader, ReadyPages},
     rows::{self, Key, SessionNo, Table},
@@ -17,7 +18,7 @@ use rankfs_proto::{
     expiry::Stage,
     manage::{Manage, Report},
     mark,
-    ops::{Answer, Leased, ProgramUse, Query, Running},
+    ops::{Answer, Leased, Query},
     probe::Breach,
     quota::QuotaAnswer,
     seal::{Span, WriterSearch},
@@ -43,7 +44,7 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
-        let is_about_contents = || matches!(task.query, Query::Pages { .. } | Query::IsRunning { .. });
+        let is_about_contents = || matches!(task.query, Query::Pages { .. });
         self.coherence.await_hellos(&self.cx, is_about_contents)?;
         let pages_of = match task.query {
             Query::Pages { file, alone } if task.snapshot.is_none() => Some((file, alone)),
@@ -92,12 +93,8 @@ impl Rank {
             answer = Answer::Error(doubt);
         }
         let cx = &mut self.cx;
-        if let (&Query::IsRunning { file, how }, Answer::IsRunning(is_used)) = (&task.query, &mut answer) {
-            *is_used = self.programs.is_used(cx, &self.sessions, (file, how), task.session);
-            let absent = self.coherence.absent();
-            if how == ProgramUse::Run && self.programs.may_run_unannounced(cx, &self.sessions, absent, file) {
-                *is_used = Running::Perhaps.max(*is_used);
-            }
+        if let (&Query::ResumeProgram { file, how }, Answer::Resumed(version)) = (&task.query, &answer) {
+            self.programs.note_request(cx, task.session, (file, how), version.is_some());
         }
         let depends_on = match task.query {
             Query::Manage(
@@ -108,9 +105,6 @@ impl Rank {
                 | Manage::Rescue(_)
                 | Manage::Free(_),
             ) => cx.db.submitted(),
-            Query::IsRunning { how: ProgramUse::Write, .. } => {
-                plan.depends_on.max(self.programs.last_listed_in())
-            }
             _ => plan.depends_on,
         };
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));
@@ -250,6 +244,9 @@ impl Rank {
         let parts = (&mut self.cx, &mut self.coherence, self.txns.locks());
         operate(parts, Actor::Reader(session, lessor), remote, |view| {
             confine::check_query(view, identity, caller, query)?;
+            if let Query::ResumeProgram { file, how } = *query {
+                return programs::resumable(view, (file, how), client, session).map(Answer::Resumed);
+            }
             match writers {
                 Some((seal, search, open)) => queries::find_writer(view, seal, search, open?.as_deref()),
                 None => queries::run(view, &self.ready_pages, &Reader { identity, caller, client }, query),

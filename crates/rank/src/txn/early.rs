@@ -85,7 +85,10 @@ pub fn intents_for(part: &Part, plan: &Plan, acknowledged_durably: bool) -> Opti
                 && plan.claims.iter().any(|it| it.resource == Resource::core(*ino) && it.scope.is_none())
         }
         Key::Counts(ino) => part.writes.contains_key(&Key::Inode(*ino)),
-        _ => matches!(key, Key::Target(_) | Key::Xattrs(_) | Key::Chunk(..)),
+        _ => matches!(
+            key,
+            Key::Target(_) | Key::Xattrs(_) | Key::Chunk(..) | Key::ProgramUsers(_) | Key::ProgramUser(..)
+        ),
     });
     let reads_files = part.reads.iter().all(|(key, value)| match key {
         Key::Entry(..) => value.as_deref().is_none_or(names_a_file),

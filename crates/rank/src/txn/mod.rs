@@ -17,16 +17,12 @@ mod peers;
 mod priority;
 mod snapshot_messages;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Debug,
-};
+use std::{collections::BTreeMap, fmt::Debug};
 
 use rankfs_database::Value;
 use rankfs_namespace::{Mode, rows::Key};
 use rankfs_proto::{
-    Ino, Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach,
-    snapshot::SnapshotId,
+    Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach, snapshot::SnapshotId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -113,15 +109,11 @@ pub enum PeerMessage {
     /// From rank 0.
     RateLimits(std::sync::Arc<rankfs_proto::load::RateLimits>),
     QuotaChanges(quotas::Changes),
-    /// This file is about to come, and these clients may be running it.
-    Runners {
-        file: Ino,
-        clients: BTreeSet<u64>,
-    },
-    /// The answer, once that is durable.
-    RunnersKnown {
-        file: Ino,
-        clients: BTreeSet<u64>,
+    /// A lock that was taken through this session of the receiver's has moved with its file, and is in somebody's way.
+    ProgramWanted {
+        session: rankfs_namespace::rows::SessionNo,
+        file: rankfs_proto::Handle,
+        how: rankfs_proto::ops::ProgramUse,
     },
 }
 
@@ -273,8 +265,7 @@ impl Transactions {
             | PeerMessage::QuotaPoll(_)
             | PeerMessage::QuotaReturn(_)
             | PeerMessage::QuotaChanges(_)
-            | PeerMessage::Runners { .. }
-            | PeerMessage::RunnersKnown { .. }
+            | PeerMessage::ProgramWanted { .. }
             | PeerMessage::RateLimits(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}

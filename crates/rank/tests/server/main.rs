@@ -4,7 +4,6 @@ mod censuses;
 mod crowding;
 mod crowds;
 mod deadlines;
-mod programs;
 mod rig;
 
 use std::{sync::Arc, time::Duration};

@@ -86,7 +86,7 @@ impl Record {
                 Read::Extents { file, .. } | Read::TestLock { file, .. } => file,
                 _ => return None,
             },
-            Call::Sync { .. } | Call::Close { .. } => return None,
+            Call::Sync { .. } | Call::Close { .. } | Call::UseProgram { .. } => return None,
         })
     }
 

@@ -121,6 +121,8 @@ fn bears_on(lost: &Record, fact: &Fact) -> bool {
 /// Each with the rank whose counts it shows, if any.
 fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
     match (&record.call, record.result(), record.outcome()) {
+        // Programs' locks have a judge of their own.
+        (_, Some(Err(error)), _) if error.errno() == Errno::TextBusy => vec![],
         (
             Call::Change {
                 change:
@@ -200,7 +202,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
             | Read::Raw { .. }
             | Read::Quotas { .. }
             | Read::IsSealed { .. }
-            | Read::IsRunning { .. }
+            | Read::ResumeProgram { .. }
             | Read::QueueForLock { .. }
             | Read::TestOtherClients { .. },
             _,
@@ -235,7 +237,7 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         | Read::Raw { .. }
         | Read::Quotas { .. }
         | Read::IsSealed { .. }
-        | Read::IsRunning { .. }
+        | Read::ResumeProgram { .. }
         | Read::QueueForLock { .. }
         | Read::TestOtherClients { .. }
         | Read::SealedLookup { .. }

@@ -22,6 +22,8 @@ pub(super) struct Possessions {
     /// The tick at which it learnt of its first loss, and what that was.
     loss: Option<(u64, String)>,
     stopped_at: Option<u64>,
+    /// A program that it runs may have changed since its eviction.
+    may_lose_a_run: bool,
 }
 
 impl History {
@@ -88,6 +90,11 @@ impl History {
         }
     }
 
+    /// For a client that runs a program, and stays away while another writes that.
+    pub fn allow_overwritten_run(&mut self, client: ClientId) {
+        self.possessions.entry(client).or_default().may_lose_a_run = true;
+    }
+
     pub(super) fn note_stop(&mut self, client: ClientId) {
         self.possessions.entry(client).or_default().stopped_at = Some(self.ticks);
         self.fresh_stops.push(client);
@@ -96,12 +103,12 @@ impl History {
     /// For before each call. By then the notices that explain a stop have all come.
     pub(super) fn check_stops(&mut self) {
         for client in std::mem::take(&mut self.fresh_stops) {
-            let Possessions { locks, loss, .. } = &self.possessions[&client];
+            let Possessions { locks, loss, may_lose_a_run, .. } = &self.possessions[&client];
             // Another rank may tell it of a lost lock, before the lock's own has.
             let has_lost_lock =
                 locks.iter().any(|(.., through)| self.untold.contains(&(client, through.rank)));
             promise!(
-                loss.is_some() || has_lost_lock,
+                loss.is_some() || has_lost_lock || *may_lose_a_run,
                 "client {client} has stopped, though it has lost nothing"
             );
             self.note_loss(client, "something, as it says itself".to_owned());

@@ -27,9 +27,14 @@ pub fn change(change: Change) -> Call {
     Call::Change { caller: Caller::root(), change, session: None }
 }
 
+/// A file is no program, whose hidden lock would add requests to a script's own.
 pub fn make(dir: Handle, name: impl AsRef<[u8]>, kind: Kind) -> Change {
+    make_with_mode(dir, name, kind, if kind == Kind::File { 0o666 } else { 0o777 })
+}
+
+pub fn make_with_mode(dir: Handle, name: impl AsRef<[u8]>, kind: Kind, mode: u16) -> Change {
     let target = if kind == Kind::Symlink { Bytes::copy_from_slice(name.as_ref()) } else { Bytes::new() };
-    Change::Make { dir, name: Name::new(name), node: NewNode { kind, mode: 0o777, rdev: 0, target } }
+    Change::Make { dir, name: Name::new(name), node: NewNode { kind, mode, rdev: 0, target } }
 }
 
 /// The inode that this read has shown to be safe from purging, if it was held before.

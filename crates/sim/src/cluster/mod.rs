@@ -8,7 +8,7 @@ mod operator;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use calls::{Session, change, make};
+pub use calls::{Session, change, make, make_with_mode};
 use faults::Faults;
 pub use faults::{Fault, FaultId, Ways};
 use holders::Holders;

@@ -12,7 +12,10 @@ use rankfs_proto::{
 };
 
 use super::known::Choices;
-use crate::{cluster::make, reference::EXPLICIT_TIMES};
+use crate::{
+    cluster::{make, make_with_mode},
+    reference::EXPLICIT_TIMES,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -128,7 +131,7 @@ impl Choices<'_> {
             _ => {
                 let kind =
                     self.dice.weighted(&[(NodeKind::File, 10), (NodeKind::Symlink, 2), (NodeKind::Fifo, 1)]);
-                make(self.dir(), &*self.name(), kind.unwrap_or(NodeKind::File))
+                make_with_mode(self.dir(), &*self.name(), kind.unwrap_or(NodeKind::File), 0o777)
             }
         }
     }

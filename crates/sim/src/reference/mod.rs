@@ -201,6 +201,7 @@ impl FileSystem {
             Change::ReserveBlocks { .. }
             | Change::ReleaseBlocks { .. }
             | Change::Seal { .. }
+            | Change::UseProgram { .. }
             | Change::Move { .. }
             | Change::QuotaTop { .. }
             | Change::Spread { .. } => {

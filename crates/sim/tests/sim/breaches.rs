@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, kept_locks, loans, order, page_leases, readers, shared_directories, snapshots, stops,
+    garbage, kept_locks, loans, order, page_leases, programs, readers, shared_directories, snapshots, stops,
     store_limits, unreachable, witnesses,
 };
 
@@ -543,4 +543,25 @@ fn snapshot_without_replays() {
 fn uninformed_collector() {
     let script = snapshots::a_new_rank_that_cannot_hear_rank_0_deletes_no_block_of_it;
     is_noticed_by_script(Breach::UninformedCollector, script);
+}
+
+#[test]
+fn a_programs_locks() {
+    for (breach, script) in [
+        (Breach::StartsUnderAnIdleLock, programs::an_idle_lock_lapses_with_no_wait_and_no_eviction as fn()),
+        (Breach::CommitTakesNoLock, programs::half_a_program_starts_only_after_its_writers_eviction),
+        (
+            Breach::RunGoesOnAtAnyVersion,
+            programs::a_silent_runner_is_evicted_before_its_program_changes_and_then_stops,
+        ),
+        (
+            Breach::RunReadsAnyVersion,
+            programs::a_silent_runner_is_evicted_before_its_program_changes_and_then_stops,
+        ),
+    ] {
+        is_noticed_by_script(breach, script);
+    }
+    for breach in [Breach::StartsUnderAnIdleLock, Breach::CommitTakesNoLock] {
+        is_noticed_by_script(breach, programs::random_starts_and_writes_keep_the_promises);
+    }
 }

@@ -248,27 +248,3 @@ fn move_to(scene: &mut Scene, dir: Handle, to: RankId) {
     scene.by(B).change(Change::Move { dir, to, pinned: true });
     scene.by(B).await_move(dir, to);
 }
-
-/// Its writer is idle, and has never used the new rank.
-#[test]
-fn a_program_that_is_open_for_writing_stays_busy_when_it_moves() {
-    use rankfs_client::machine::{ClientMachine, Read, Value};
-    use rankfs_proto::ops::{ProgramUse, Running};
-
-    for by_rename in [false, true] {
-        let mut scene = Scene::new(2, 0);
-        let (dir, far) = (scene.own_dir(C, 0), scene.dirs[1]);
-        let (file, node) = (scene.by(A).make(dir, "tool", Kind::File), scene.clients[A]);
-        let how = ProgramUse::Write;
-        scene.world.with(node, |machine: &mut ClientMachine, _, out| {
-            machine.begin_use((file.ino, how), out).unwrap()
-        });
-        scene.run_for(seconds(1));
-        let moving = Change::Move { dir, to: 1, pinned: true };
-        scene.by(C).change(if by_rename { rename((dir, "tool"), (far, "tool")) } else { moving });
-        scene.run_for(seconds(3));
-        let file = scene.by(B).lookup(if by_rename { far } else { dir }, "tool").unwrap().handle;
-        let answer = scene.by(B).read(Read::IsRunning { file, how });
-        assert!(file.rank == 1 && matches!(answer, Ok(Value::IsRunning(Running::Yes))), "{answer:?}");
-    }
-}

@@ -38,6 +38,7 @@ mod outages;
 mod overtaken;
 mod packs;
 mod page_leases;
+mod programs;
 mod quotas;
 mod rate_limits;
 mod readers;

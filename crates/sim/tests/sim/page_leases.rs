@@ -311,6 +311,22 @@ fn a_confirmed_truncation_keeps_its_turn_until_it_is_made() {
     }
 }
 
+/// B2420. The move's recall crosses the release of the pages, so the news of the move finds the node answering that.
+#[test]
+fn a_lease_on_the_size_follows_a_file_that_moves_as_its_pages_are_released() {
+    let (mut scene, mut node) = cached_file(2);
+    let (client, holder) = (scene.clients[A], scene.server(0));
+    let delay = scene.block(client, &[holder]);
+    node.drop_pages(&mut scene);
+    let renaming = scene.begin(B, rename((scene.dirs[0], "f"), (scene.dirs[1], "f")));
+    scene.run_for(millis(5));
+    scene.lift(delay);
+    let end = scene.now() + seconds(1);
+    node.serve_until(&mut scene, millis(500), |scene, _| scene.is_answered(renaming) && scene.now() > end);
+    change_beside(&mut scene, &mut node, millis(50));
+    scene.end();
+}
+
 #[test]
 fn a_lease_on_the_size_follows_its_file_to_another_rank() {
     let (mut scene, mut node) = cached_file(2);

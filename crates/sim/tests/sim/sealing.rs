@@ -353,7 +353,7 @@ fn a_file_that_is_open_for_writing_stops_the_seal_even_if_its_writer_is_away() {
         cut.take_if(|_| scene.now() >= back_at).into_iter().for_each(|cut| scene.lift(cut));
     });
     assert_eq!(sealed, Err(SealError::OpenForWriting("./lib/file".to_owned())));
-    set_writing(&mut scene, B, tree.file, ClientMachine::end_writing);
+    set_writing(&mut scene, B, tree.file, |it, file| _ = it.end_writing(file));
     seal(&mut scene, A, Caller::root(), tree.top).unwrap();
     assert_eq!(end(scene), 1);
 }

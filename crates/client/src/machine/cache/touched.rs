@@ -150,6 +150,7 @@ impl Table {
             Change::ReserveBlocks { .. }
             | Change::ReleaseBlocks { .. }
             | Change::Lock { .. }
+            | Change::UseProgram { .. }
             | Change::Seal { .. }
             | Change::Move { .. }
             | Change::QuotaTop { .. }

@@ -62,10 +62,6 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
                 pages.release(&turn, file);
             } else if matches!(news, PageNews::Recalled(_)) {
                 pages.answer_recall(&turn, file).await;
-                // Only a move can recall a running program. Its new rank must hear of the run, though no page may be read again.
-                if pages.cache.client.has_run_lately(file) {
-                    _ = pages.take(&turn).await;
-                }
             } else if matches!(news, PageNews::SizeRecalled(_)) {
                 drop(turn);
                 if !pages.touch().await || pages.kernel().is_read_only.load(Relaxed) {
