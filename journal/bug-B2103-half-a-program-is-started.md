@@ -1,6 +1,6 @@
 # B2103. Half a program is started while its writer's node is silent
 
-State: partly mended. The rest has a proof or a failed attempt
+State: mended
 
 **Found by** a tester (a model), on real processes: four times in 54 random faults. `938540b6` has it too. It is [B252](bug-B252-a-program-is-started-while-it-is-written.md) the other way round.
 
@@ -18,3 +18,5 @@ State: partly mended. The rest has a proof or a failed attempt
 A list of written programs in the ledger, like that of [running ones](416-a-list-of-running-files.md), could mend it. That was not built.
 
 **Test.** `half_a_program_is_not_started_while_its_writers_node_pauses` failed before. `half_a_program_is_not_started_while_its_writers_node_misses_a_takeover` is expected to fail.
+
+**The last mend.** The writer's [hidden lock](482-programs-are-hidden-locks.md) is in the same record as the file's making, and as each change of it. The case that was expected to fail passes. Half a program can be started only once its writer has been evicted, as after any writer's death.

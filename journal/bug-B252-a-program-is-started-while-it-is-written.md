@@ -1,6 +1,6 @@
 # B252. A program can be started while another node has it open for writing
 
-State: open for a silent node, with a proof. The rest is mended
+State: mended
 
 **How it showed.** By reading the mend of [B251](bug-B251-a-running-program-is-overwritten.md). A local disk refuses such a start with ETXTBSY. Here it succeeds, and the writer's later bytes reach the job.
 
@@ -39,3 +39,5 @@ The cost above is real: after a takeover, `strip` waited 43 s for a dead client 
 These held. 5,840 starts on two nodes beside a third's loop of `cp`, some through takeovers, all ran whole programs. A mapped counter under a lock reached 4,503 exactly, and three nodes' interleaved stores and writes were all kept in 4,260 rounds,
 both through takeovers and with stopped helpers. An unlock passed on the stores of a file that was removed, leased, executable or of mode 0, as did a rename and a link. `fio` verified six kinds of io_uring load at depth 16.
 The changed tests are as strict: the append that is repeated after EAGAIN must still land after the other node's, and the report of a rough history is still reached.
+
+**The last mend.** Runs and writers are [hidden locks](482-programs-are-hidden-locks.md). A silent runner is evicted before its program changes, and its node then stops, so no job runs on mixed code. `a_node_whose_running_program_was_overwritten_after_its_eviction_stops` failed before, and so did the rank's test that was expected to. That one is now `programs::a_silent_runner_is_evicted_before_its_program_changes_and_then_stops` in the simulator.
