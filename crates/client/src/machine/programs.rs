@@ -402,7 +402,8 @@ impl ClientMachine {
                 (lock.barred_changes, lock.must_renew) = (None, lock.session.is_none());
             }
             (_, Ok(Value::Resumed(Some(version)))) => (lock.version, lock.idle_since) = (version, None),
-            (_, Ok(_)) => (lock.session, lock.idle_since) = (None, None),
+            // Its row may still be there, under a session with a rank that the file has left.
+            (_, Ok(_)) => (lock.session, lock.idle_since, lock.is_wanted) = (None, None, true),
             (_, Err(Error::Lost(_))) => lock.must_renew = true,
             // It is asked for again. "Perhaps" is never an error, however long it lasts.
             (_, Err(error)) if error.errno() == Errno::Again => {}

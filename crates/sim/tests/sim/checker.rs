@@ -22,7 +22,7 @@ const ROOT: Handle = Handle::ROOT;
 struct Story(History);
 
 fn file(number: u64, links: u32) -> Attr {
-    let core = Core::new(Kind::File, 0o777);
+    let core = Core::new(Kind::File, 0o666);
     Attr { handle: Handle { ino: Ino(number), rank: 0 }, core, counts: Counts { links, ..Counts::default() } }
 }
 
