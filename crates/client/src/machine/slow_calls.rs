@@ -56,6 +56,7 @@ impl OpenCall {
             Call::Change { .. } => "change",
             Call::Sync { .. } => "sync",
             Call::Close { .. } => "close",
+            Call::UseProgram { .. } => "lock on a program",
         };
         OpenCall { began, rank: None, first_rank: None, kind, sendings: 0, causes: Vec::new() }
     }
