@@ -162,7 +162,6 @@ def a_reader_keeps_its_lock_after_a_forced_unmount(cluster, a, b):
 
 
 @case("A1014")
-@expected_to_fail
 def a_reader_outlives_its_lock_if_its_mount_is_killed(cluster, a, b):
     (b / "lock").write_bytes(b"old")
     file = lock_and_read(a / "lock")

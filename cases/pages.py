@@ -3,6 +3,7 @@
 import contextlib, ctypes, errno, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
+from keeper import keeper_of
 from known import own_mounts, small_data_pool
 from mount import READ, WRITE, libc, start, submit
 from names import end
@@ -870,7 +871,7 @@ def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b, 
     caller = start(lambda: (is_dead.wait(), fails(os.stat, a / "f")))
     held = [libc.syscall(438, os.pidfd_open(pid), int(number), 0) for number in os.listdir(f"/proc/{pid}/fd")]
     if kills_helper:
-        os.kill(helper_below(pid), signal.SIGKILL)
+        os.kill(pid, signal.SIGSTOP), os.kill(helper_below(pid), signal.SIGKILL), os.kill(keeper_of(pid), signal.SIGKILL)
     os.kill(pid, signal.SIGKILL), is_dead.set(), caller.join(20)
     has_ended = caller.exitcode is not None
     caller.kill(), [fails(os.close, file) for file in held]
@@ -880,7 +881,7 @@ def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b, 
 @case("B29")
 @expected_to_fail
 def a_mount_that_is_killed_with_its_helper_hangs_its_callers(cluster, a, b):
-    """The same if the helper is killed too, as when a whole control group is."""
+    """The same if the helper and the keeper are killed too, as when a whole control group is."""
     return a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b, True)
 
 
@@ -1076,7 +1077,7 @@ def a_store_during_an_unseen_truncation_zeroes_anothers_append(cluster, a, b):
 
 
 def helper_below(pid):
-    child = int(subprocess.check_output(["pgrep", "-P", str(pid), "-f", "mount"]))
+    child = int(subprocess.check_output(["pgrep", "-P", str(pid), "-f", "mount( |-helper)"]))
     return child if b"mount-helper" in Path(f"/proc/{child}/cmdline").read_bytes() else helper_below(child)
 
 

@@ -1,6 +1,6 @@
 # A1103. The last change of a killed library program, or of a killed mount, can be made after its job has gone
 
-State: partly mended. Of the three rests, the one that can lose data has a proof, and the others have had no attempt
+State: mended for a mount whose keeper lives. For the C library, and a mount that is killed with its keeper, the rests below stand
 
 **Found by.** The model that gave changes their [deadlines](350-a-change-expires.md), in the simulator. Another showed the loss on real processes.
 
@@ -24,7 +24,9 @@ These are microseconds a call through a mount, in three runs of 1,000 calls each
 | `unlink` | 1,250, 1,368, 1,209 | 1,452, 1,361, 1,278 |
 | A new file, which is not confirmed | 2,590, 1,534, 1,831 | 2,274, 2,024, 1,764 |
 
-**What is left.**
+**A keeper** now [holds a dead mount's jobs](492-a-keeper-outlives-the-mount.md) until its changes have expired. `a_killed_mounts_job_stays_until_its_change_has_expired` fails on `bec01b4e`. The confirmations stay, since both processes can be killed at once.
+
+**What is left** without a keeper.
 - *A mount whose first answer did not count,* since it took over 200 ms while somebody waited, or since somebody cached the old state meanwhile. Its next answer promises to keep the job, and if it is killed just then, the change can still land for 2 s, or 34 s on a slow link. The same holds for its append to a shared log.
 - *Counts, in a removal across ranks.* A tester (a model) saw the old link count and the directory's old mtime after a kill, and the `unlink` then landed, in 2 of 10 kills. A transaction's locks do not keep readers from counts, as a guard does. Names were never wrong. It came too late for an attempt. `callers::nor_does_a_removal_across_ranks_change_a_count_that_has_been_seen` is expected to fail.
 - *A new name,* by `mkdir`, `creat` or `link`, can appear for as long. It replaces nothing. Confirming those would end that, at a second trip for every new file, and was not built. `callers::nor_does_a_name_appear_that_was_seen_to_be_free` is expected to fail.

@@ -7,9 +7,10 @@ State: partly mended. The rest has a proof
 
 **Cause.** The notice waits for a request that only the dead mount could answer. The kernel fails such requests when the mount's device is closed, which the waiting thread prevents.
 
-**Mend.** The helper is started before any such notice. If the mount's first thread has ended and the helper's pipe is still open, it aborts the connection (`mount/src/kernel/watchdog.rs`).
+**Mend.** The helper is started before any such notice. If the mount's first thread has ended and the helper's pipe is still open, it aborts the connection (`mount/src/helper/watchdog.rs`).
+The [keeper](492-a-keeper-outlives-the-mount.md) now does that first, and the helper waits 44 s for it.
 
-**What is left.** On those older kernels, the helper may be killed along with the mount, and an ordinary user's helper needs `/sys/fs/fuse/connections` to be mounted. Then use `umount -f`.
+**What is left.** On those older kernels, the helper and the keeper may both be killed along with the mount, and an ordinary user's helper needs `/sys/fs/fuse/connections` to be mounted. Then use `umount -f`.
 
 **Why no mend exists.** Only a living process can abort the connection, by `umount -f` or by that file system. The mount can start any number of helpers, but whoever kills its whole control group or container kills each, and its own waiting thread runs no code of ours.
 To send no notice that can wait would leave stale pages and names. An ordinary user has no third way to abort.

@@ -41,7 +41,7 @@ macro_rules! errnos {
 }
 
 impl Errno {
-    errnos!(EACCES EAGAIN EBADF EBUSY EDEADLK EEXIST EINTR EINVAL EIO ENODATA ENOENT ENOSYS ENOTSUP ENOTTY ENXIO);
+    errnos!(EACCES EAGAIN EBADF EBUSY EDEADLK EEXIST EINTR EINVAL EIO ENODATA ENOENT ENOSYS ENOTCONN ENOTSUP ENOTTY ENXIO);
     errnos!(EOVERFLOW EPERM ERANGE EROFS ESTALE);
 
     /// The kernel refuses an answer with a number outside this range, and its caller would wait for ever.

@@ -3,7 +3,8 @@
 //! Messages take any time. The rank makes the change only before its deadline, and only if its client has said that the caller
 //! lives, with no other change or reader since the question. From its second answer on a mount needs no such luck, since it keeps
 //! a killed caller until every deadline has passed. A program of the library goes at once, and takes its client along. So does the
-//! job of a mount that is itself killed.
+//! job of a mount that is killed with its keeper. A keeper that lives holds the job until the last deadline that the mount has
+//! written in their ledger.
 //! Clocks run at one rate here, and the simulator lets them drift.
 
 use stateright::{Model, Property};
@@ -15,9 +16,9 @@ type Time = u8;
 const TICKS: Time = 7;
 const LIFETIME: Time = 2;
 
-const NOT_AFTER_ITS_JOB: &str = "on a mount that lives, no change is made once its job has gone";
+const NOT_AFTER_ITS_JOB: &str = "while a mount or its keeper lives, no change is made once its job has gone";
 const NOT_OVER_A_RERUN: &str =
-    "no change is made after its job's rerun has looked, but on a dead mount's promise";
+    "no change is made after its job's rerun has looked, but on a dead keeper's promise";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -30,6 +31,8 @@ enum Flaw {
     TakesALibraryForAMount,
     LetsReadersPassUnnoticed,
     TrustsAMountAtOnce,
+    KeeperLetsGoAtOnce,
+    WritesTheLedgerAfterSending,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -52,6 +55,9 @@ struct State {
     now: Time,
     is_on_a_mount: bool,
     has_mount_died: bool,
+    has_keeper_died: bool,
+    /// The last chance, as the keeper would find it.
+    ledger: Time,
     job: Job,
     last_chance: Time,
     /// The deadline in the request, or in an answer.
@@ -78,6 +84,8 @@ enum Step {
     Kill,
     Go,
     KillMount,
+    KillKeeper,
+    WriteLedger,
     Rerun,
     /// A rerun that only reads, and so could fail no condition.
     Look,
@@ -95,18 +103,35 @@ impl Model for Callers {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let sent = State { last_chance: LIFETIME, to_rank: Some(LIFETIME), ..State::default() };
+        let sent =
+            State { last_chance: LIFETIME, ledger: LIFETIME, to_rank: Some(LIFETIME), ..State::default() };
         vec![State { is_on_a_mount: true, ..sent.clone() }, sent]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
-        actions.extend([Tick, Kill, Go, KillMount, Rerun, Look, Arrive, Ask, Answer, Make]);
+        actions.extend([
+            Tick,
+            Kill,
+            Go,
+            KillMount,
+            KillKeeper,
+            WriteLedger,
+            Rerun,
+            Look,
+            Arrive,
+            Ask,
+            Answer,
+            Make,
+        ]);
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let (mut state, now, has) = (before.clone(), before.now, |flaw| self.0 == Some(flaw));
-        let may_go = !state.is_on_a_mount || now >= state.last_chance || has(Flaw::LetsTheCallerGoAtOnce);
+        let may_go = match state.has_mount_died {
+            true => state.has_keeper_died || now >= state.ledger || has(Flaw::KeeperLetsGoAtOnce),
+            false => !state.is_on_a_mount || now >= state.last_chance || has(Flaw::LetsTheCallerGoAtOnce),
+        };
         let is_kept = (state.is_on_a_mount || has(Flaw::TakesALibraryForAMount))
             && (state.was_asked_twice() || has(Flaw::TrustsAMountAtOnce));
         let is_wanted = state.question.is_some_and(|it| it.is_answered && (is_kept || !it.is_overtaken));
@@ -115,8 +140,10 @@ impl Model for Callers {
             Step::Kill if state.job == Job::Alive => state.job = Job::Killed,
             Step::Go if state.job == Job::Killed && may_go => state.job = Job::Gone,
             Step::KillMount if state.is_on_a_mount && state.job != Job::Gone => {
-                (state.job, state.has_mount_died) = (Job::Gone, true);
+                (state.job, state.has_mount_died) = (Job::Killed, true);
             }
+            Step::KillKeeper if state.has_mount_died => state.has_keeper_died = true,
+            Step::WriteLedger if !state.has_mount_died => state.ledger = state.last_chance,
             Step::Look if state.job == Job::Gone && has(Flaw::LetsReadersPassUnnoticed) => {
                 state.has_rerun = true
             }
@@ -146,6 +173,9 @@ impl Model for Callers {
                 if !has(Flaw::WaitsOnlyForTheFirstDeadline) {
                     state.last_chance = now + LIFETIME;
                 }
+                if !has(Flaw::WritesTheLedgerAfterSending) {
+                    state.ledger = state.last_chance;
+                }
             }
             Step::Make if is_wanted && now < state.deadline? => {
                 (state.deadline, state.made) = (None, Some((state.job, state.has_rerun)));
@@ -158,12 +188,12 @@ impl Model for Callers {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOT_AFTER_ITS_JOB, |_, state: &State| {
-                !(state.is_on_a_mount && !state.has_mount_died && matches!(state.made, Some((Job::Gone, _))))
+                !(state.is_on_a_mount && !state.has_keeper_died && matches!(state.made, Some((Job::Gone, _))))
             }),
             Property::always(NOT_OVER_A_RERUN, |_, state: &State| {
-                !matches!(state.made, Some((_, true))) || (state.has_mount_died && state.was_asked_twice())
+                !matches!(state.made, Some((_, true))) || (state.has_keeper_died && state.was_asked_twice())
             }),
-            Property::sometimes("a dead mount's promise is broken, as A1103 admits", |_, state: &State| {
+            Property::sometimes("a dead keeper's promise is broken, as A1103 admits", |_, state: &State| {
                 matches!(state.made, Some((_, true)))
             }),
             Property::sometimes("it is made after its first deadline", |_, state: &State| {
@@ -188,6 +218,8 @@ fn each_flaw_lets_a_change_come_too_late() {
         Flaw::CountsFromArrival,
         Flaw::LetsTheCallerGoAtOnce,
         Flaw::WaitsOnlyForTheFirstDeadline,
+        Flaw::KeeperLetsGoAtOnce,
+        Flaw::WritesTheLedgerAfterSending,
     ] {
         breaks(Callers(Some(flaw)), NOT_AFTER_ITS_JOB);
     }

@@ -8,7 +8,7 @@
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel_cache`].
 //!
-//! Once an eviction has robbed the client of something, the mount [stops](stop).
+//! Once an eviction has robbed the client of something, the mount [stops](stop). If its process dies, the [`keeper`] ends it safely.
 
 mod cached;
 mod convert;
@@ -17,6 +17,7 @@ mod fuse;
 mod groups;
 mod handles;
 mod helper;
+mod keeper;
 mod kernel_cache;
 mod live;
 mod options;
@@ -31,11 +32,13 @@ mod stop;
 
 use std::{
     io,
+    os::fd::AsFd,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 pub use fuse::table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
+pub use keeper::{KEEPER_COMMAND, run_keeper};
 pub use kernel_cache::{HELPER_COMMAND, run_helper};
 pub use options::Options;
 pub use quotas::quotas;
@@ -57,6 +60,7 @@ use crate::{
         attach::{self, Attached, Tripwire},
         readers, table,
     },
+    keeper::Keeper,
     sealed::Sealed,
     serve::Shared,
 };
@@ -81,13 +85,16 @@ pub enum Error {
         "cannot mount, as the mount could not trace the programs that use it: {0}. Only snapshots and sealed trees can do without that"
     )]
     Blind(&'static callers::Blindness),
+    #[error("cannot start the process that keeps the mount safe if this one dies: {0}")]
+    Keeper(io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
     #[error("some changes were lost before they were safe: {0}")]
     Lost(Errno),
 }
 
-/// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`].
+/// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`]
+/// and a [`KEEPER_COMMAND`].
 pub struct Mount {
     session: Session,
     tripwire: Option<Tripwire>,
@@ -122,7 +129,9 @@ impl Mount {
         let guards_access = !(is_read_only && root_reads_all) && callers::can_trace();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
-        shared.client.keep_killed_callers();
+        let keeper = Keeper::start().map_err(Error::Keeper)?;
+        shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
+        shared.open_files.list_in(keeper.ledger.clone());
         shared.hold_what_the_kernel_has(root);
         if let Some(top) = top {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
@@ -158,6 +167,8 @@ impl Mount {
         shared.readers.get_or_init(|| session.readers());
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
+        let outlasting = tripwire.as_ref().map(Tripwire::files);
+        keeper.hold(connection.as_fd(), &entry, outlasting).map_err(Error::Keeper)?;
         if let Err(error) = entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }

@@ -1,6 +1,9 @@
 //! Changes, by handle. Each returns at its first reply, which may be early.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -134,8 +137,13 @@ impl Client {
     }
 
     /// The owner promises to [outwait](Self::outwait_changes_of) a killed thread's changes before it lets that go.
-    pub fn keep_killed_callers(&self) {
-        self.0.driver.read(|shell, _| shell.machine.keep_killed_callers());
+    /// For whoever must keep that promise if this process dies, `last_chance` always has the
+    /// [time](crate::machine::ClientMachine::last_chance) until which it must.
+    pub fn keep_killed_callers(&self, last_chance: &'static AtomicU64) {
+        self.0.driver.read(|shell, _| {
+            shell.machine.keep_killed_callers();
+            shell.last_chance = Some(last_chance);
+        });
     }
 
     /// Returns once no rank can make any change whose call this thread has dropped. That takes about 2 s at most.

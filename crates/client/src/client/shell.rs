@@ -1,7 +1,11 @@
 //! Turns the machine's notices into finished futures.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc::SyncSender},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::SyncSender,
+    },
     time::Duration,
 };
 
@@ -49,6 +53,7 @@ pub(super) struct Shell {
     pub stopped: Arc<SetOnce<()>>,
     pub pacing: Arc<Pacing>,
     pub threads_to_name: Option<SyncSender<u32>>,
+    pub last_chance: Option<&'static AtomicU64>,
     credential: Credential,
     data_watch: Watch,
     next_look: Instant,
@@ -79,6 +84,7 @@ impl Shell {
             stopped: Arc::default(),
             pacing: Arc::default(),
             threads_to_name: None,
+            last_chance: None,
             credential,
             data_watch,
             next_look: Instant(0),
@@ -231,6 +237,8 @@ impl Machine for Shell {
         {
             self.page_news.iter().for_each(|listener| _ = listener.send(news));
         }
+        // The driver sends nothing before this returns.
+        self.last_chance.inspect(|shown| shown.store(self.machine.last_chance().0, Relaxed));
         self.pacing.is_on.store(self.machine.knows_of_limits(), Relaxed);
         while let Some(thread) = self.machine.next_thread_to_name() {
             self.threads_to_name.iter().for_each(|namer| _ = namer.try_send(thread));

@@ -6,7 +6,8 @@
 //!
 //! A client that dies with its callers keeps nobody. So each change that destroys something is confirmed, and nobody reads what
 //! it changes from the question on. It is then as if it had been made at the question, while its caller was alive.
-//! A mount that is too slow for that would hold up those readers, and so relies on keeping its caller after all.
+//! A mount that is too slow for that would hold up those readers, and so relies on keeping its caller after all. If it dies,
+//! its keeper does that, until the [last chance](ClientMachine::last_chance) of all its changes.
 
 use std::time::Duration;
 
@@ -40,17 +41,18 @@ impl HoldersClock {
 impl Sent {
     /// For a sending at this time.
     pub fn next_terms(&mut self, clock: Option<HoldersClock>, env: &Env) -> Terms {
-        let deadline = self.extend(clock.filter(|_| self.order.expires()), env.now, LIFETIME);
+        let deadline = self.extend(clock.filter(|_| self.order.expires()), env, LIFETIME);
         let bars_readers = env.config.dies_with_its_callers && self.order.destroys();
         let must_confirm = self.order.caller.must_confirm || bars_readers;
         Terms { deadline, must_confirm, bars_readers, is_before_sync: false }
     }
 
     /// One that is sent only to be refused needs no deadline.
-    fn extend(&mut self, clock: Option<HoldersClock>, now: Instant, lifetime: Duration) -> Option<Instant> {
+    fn extend(&mut self, clock: Option<HoldersClock>, env: &Env, lifetime: Duration) -> Option<Instant> {
         let clock = clock.filter(|_| self.order.is_wanted())?;
-        self.last_chance = self.last_chance.max(now + outwait(lifetime));
-        Some(clock.at_least(now) + lifetime)
+        self.last_chance = self.last_chance.max(env.now + outwait(lifetime));
+        env.last_chance.set(env.last_chance.get().max(self.last_chance));
+        Some(clock.at_least(env.now) + lifetime)
     }
 }
 
@@ -71,6 +73,13 @@ impl ClientMachine {
         })
     }
 
+    /// If this client dies now, none of its changes that have a deadline is made after this time.
+    pub fn last_chance(&self) -> Instant {
+        let last = self.env.last_chance.get();
+        let is_open = last > self.env.now && self.sessions.values().any(|session| !session.window.is_empty());
+        if is_open { last } else { Instant(0) }
+    }
+
     pub(super) fn on_still_wanted(&mut self, rank: RankId, id: RequestId, question: u32) {
         self.review_doubt();
         // The first question's guard is enough on a good link, and lets a job that is killed in an append go at once.
@@ -83,7 +92,7 @@ impl ClientMachine {
         // If the last answer came too late, as it does over a slow link, this one must not.
         let since_last = sent.confirmed_at.replace(env.now).map_or(Duration::ZERO, |last| env.now - last);
         let clock = session.link.clock.filter(|_| sent.order.expires() || (can_keep && sent.order.appends()));
-        let deadline = sent.extend(clock, env.now, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
+        let deadline = sent.extend(clock, env, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
         let is_kept = can_keep && deadline.is_some();
         session.link.send(ToRank::Wanted { id, question, deadline, is_kept }, env);
     }

@@ -1,6 +1,6 @@
 //! What every part of the machine needs: the time, randomness, and somewhere to put what it does.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cell::Cell, collections::VecDeque, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rankfs_proto::{
@@ -58,6 +58,8 @@ pub(super) struct Env {
     pub job_names: super::meter::JobNames,
     pub has_heard_of_limits: bool,
     pub kept: KeptLocks,
+    /// By now every deadline that any change has been given has passed.
+    pub last_chance: Cell<Instant>,
     serial: u64,
     /// Messages that wait for company, and when they go without.
     delayed: Vec<(Conn, Message)>,
@@ -85,6 +87,7 @@ impl Env {
             job_names: <_>::default(),
             has_heard_of_limits: false,
             kept: KeptLocks::default(),
+            last_chance: Cell::new(Instant(0)),
             serial: 0,
             delayed: Vec::new(),
             delayed_until: Instant::NEVER,

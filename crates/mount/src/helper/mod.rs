@@ -63,6 +63,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
 use self::eviction::Eviction;
+pub(crate) use self::watchdog::abort_switch;
 use crate::{
     callers::{self, links},
     fuse::{

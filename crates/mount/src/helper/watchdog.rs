@@ -1,8 +1,9 @@
-//! Ends the connection of a mount that was killed and cannot exit.
+//! Ends the connection of a mount that was killed with its [keeper](crate::keeper), and cannot exit.
 //!
 //! A notice that drops a page or a name waits, in the kernel and past any signal, for requests that hold that page or that
 //! directory. If the mount is killed meanwhile, nobody answers those. The kernel would fail them once the mount's device was
-//! closed, but the waiting thread keeps that open. So the [helper](super), which outlives the mount, aborts it.
+//! closed, but the waiting thread keeps that open. The keeper aborts the connection then. If that has not
+//! happened by the end of the longest life that a keeper can have, the [helper](super) does it.
 
 use std::{fs::File, io::Write, thread, time::Duration};
 
@@ -12,7 +13,7 @@ use rustix::{
     process::getppid,
 };
 
-use crate::callers;
+use crate::{callers, keeper};
 
 const CONNECTIONS: &str = "/sys/fs/fuse/connections";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -25,11 +26,13 @@ pub fn start(device: &str) {
         while callers::has_lost_its_first_thread(mount.as_raw_pid() as u32) != Ok(true) {
             thread::sleep(LOOK_EVERY);
         }
+        thread::sleep(keeper::LONGEST_LIFE);
         _ = switch.write_all(b"1");
     });
 }
 
-fn abort_switch(device: &str) -> Option<File> {
+/// Writing to it ends the connection of the mount with this device, and no other.
+pub fn abort_switch(device: &str) -> Option<File> {
     let (major, minor) = device.split_once(':')?;
     let name = format!("{}/abort", major.parse::<u32>().ok()? << 20 | minor.parse::<u32>().ok()?);
     // Not every machine has mounted the kernel's list of connections. Root can make a mount of it that has no path.

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     ptr,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use parking_lot::RwLock;
@@ -12,7 +12,7 @@ use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Ino, access::Job};
 
 use super::OpenFile;
-use crate::{handles::Handles, serve::Result};
+use crate::{handles::Handles, keeper::Ledger, serve::Result};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Group {
@@ -29,17 +29,26 @@ pub struct OpenFiles {
     by_handle: Handles<OpenFile>,
     /// Within a group an opening is known by its address.
     by_group: RwLock<BTreeMap<(Group, usize), Arc<OpenFile>>>,
+    ledger: OnceLock<Arc<Ledger>>,
 }
 
 impl OpenFiles {
     pub fn new() -> OpenFiles {
-        OpenFiles { by_handle: Handles::new(), by_group: RwLock::default() }
+        OpenFiles { by_handle: Handles::new(), by_group: RwLock::default(), ledger: OnceLock::new() }
+    }
+
+    /// For the keeper, which drops their pages if the mount dies. Those of a sealed tree stay true.
+    pub fn list_in(&self, ledger: Arc<Ledger>) {
+        self.ledger.get_or_init(|| ledger);
     }
 
     pub fn insert(&self, open: OpenFile) -> FileHandle {
         let open = Arc::new(open);
         self.by_group.write().extend(first_groups(&open).map(|group| (key(group, &open), open.clone())));
-        self.by_handle.insert(open)
+        let (id, ledger) = (open.id, self.ledger.get().filter(|_| !open.is_sealed));
+        let handle = self.by_handle.insert(open);
+        ledger.inspect(|ledger| ledger.note_open(handle.0, id.0));
+        handle
     }
 
     pub fn get(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
@@ -48,6 +57,7 @@ impl OpenFiles {
 
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         let open = self.by_handle.remove(handle)?;
+        self.ledger.get().inspect(|ledger| ledger.note_closed(handle.0));
         let mut by_group = self.by_group.write();
         first_groups(&open).for_each(|group| _ = by_group.remove(&key(group, &open)));
         Ok(open)

@@ -79,6 +79,9 @@ enum Command {
     /// What a mount runs to make the kernel take a file's attributes
     #[command(hide = true, name = rankfs_mount::HELPER_COMMAND)]
     MountHelper { path: PathBuf },
+    /// What a mount runs to be ended safely if it dies
+    #[command(hide = true, name = rankfs_mount::KEEPER_COMMAND)]
+    MountKeeper,
     /// What the C library runs to reach Ceph from an exit handler
     #[command(hide = true, name = rankfs_store::EXIT_HELPER_COMMAND)]
     ExitHelper { errand: String },
@@ -163,6 +166,7 @@ impl Cli {
             Command::Status(args) => block_on(status::run(dir, args)),
             Command::Mount(args) => mount::run(dir, args),
             Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
+            Command::MountKeeper => mount::keep(),
             Command::ExitHelper { errand } => Ok(rankfs_store::run_exit_helper(&errand)?),
             Command::Coroner => coroner::run(dir),
             Command::Fs(args) => block_on(fs::run(dir, args)),

@@ -24,6 +24,10 @@ const MOUNTED: &str = "mounted";
 const MAX_WAITING_THREADS: usize = 1 << 16;
 /// Apart from 1, which is any failure, and 2, which is a mistake in the command line.
 const STOPPED_STATUS: i32 = 3;
+/// A mount's death ends every job on its node, so it comes last. It can still be chosen, should it take all memory itself.
+const MOUNTS_OOM_SCORE: i32 = -999;
+/// Never, not even with its whole control group.
+const KEEPERS_OOM_SCORE: i32 = -1000;
 const CREDENTIAL: &str = "credential=";
 
 #[derive(clap::Args)]
@@ -207,6 +211,8 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
 
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
+    ignore_hang_ups();
+    avoid_the_oom_killer(MOUNTS_OOM_SCORE);
     args.daemon.prepare_process();
     crate::allocator::keep_buffers();
     let runtime =
@@ -245,6 +251,29 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     });
     runtime.shutdown_background();
     served
+}
+
+pub fn keep() -> Result<()> {
+    avoid_the_oom_killer(KEEPERS_OOM_SCORE);
+    Ok(rankfs_mount::run_keeper()?)
+}
+
+/// A terminal sends SIGHUP when it closes, and log rotation often does. The mount's children ignore it too.
+#[expect(unsafe_code, reason = "a call of the C library")]
+fn ignore_hang_ups() {
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+}
+
+/// It takes CAP_SYS_RESOURCE. A lower score that an administrator has given stays.
+fn avoid_the_oom_killer(score: i32) {
+    const OWN: &str = "/proc/self/oom_score_adj";
+    let given = fs::read_to_string(OWN).ok().and_then(|given| given.trim().parse::<i32>().ok());
+    if given.is_none_or(|given| given > score)
+        && let Err(error) = fs::write(OWN, score.to_string())
+    {
+        tracing::info!("this process has no protection from the OOM killer: {error}");
+    }
 }
 
 async fn unmount_when_asked(mut stop: StopRequests, mount: Mounted) {

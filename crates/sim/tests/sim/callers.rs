@@ -229,6 +229,11 @@ fn let_it_answer(scene: &mut Scene, client: ClientId, mute: FaultId) -> FaultId 
 
 /// The client is killed while its request is on the way, or else its latest answer to the rank.
 fn kill_client_after(answers: usize, is_mount: bool, kind: usize) {
+    kill_client_and(answers, is_mount, kind, |_, _| ());
+}
+
+/// `keep` returns once the job has gone.
+fn kill_client_and(answers: usize, is_mount: bool, kind: usize, keep: impl Fn(&mut Scene, ClientId)) {
     let (mut scene, file) = with_an_output();
     let (client, dir) = (add_mortal_client(&mut scene, file, is_mount), scene.dirs[0]);
     let (node, holder) = (scene.clients[client], scene.server(0));
@@ -241,6 +246,7 @@ fn kill_client_after(answers: usize, is_mount: bool, kind: usize) {
         mute = let_it_answer(&mut scene, client, mute);
     }
     scene.inflict(Fault::Pause(node));
+    keep(&mut scene, client);
     let seen = look(&mut scene, file);
     assert!(matches!(seen, (true, Some((100, 1..)))), "it was not held up: {seen:?}");
     scene.lift(mute);
@@ -342,7 +348,23 @@ fn scans_do_not_starve_a_slow_programs_removal() {
     assert!(has_succeeded(&scene, call));
 }
 
-/// A1103 is open: its second answer promises to keep the job, so that readers need not wait for a slow node.
+/// The next test is its control.
+#[test]
+fn a_keeper_makes_good_a_dead_mounts_promise() {
+    let keep = |scene: &mut Scene, client: ClientId| {
+        let node = scene.clients[client];
+        let last_chance = scene.world.machine_mut::<ClientMachine>(node).unwrap().last_chance();
+        while scene.world.clock(node).instant < last_chance {
+            scene.run_for(millis(5));
+        }
+    };
+    for kind in 0..3 {
+        (0..3).for_each(|answers| kill_client_and(answers, true, kind, keep));
+    }
+}
+
+/// A1103 is open for a mount that is killed with its keeper: its second answer promises to keep the job, so that readers need
+/// not wait for a slow node.
 #[test]
 #[should_panic(expected = "a killed client's change came after a look")]
 fn nor_does_a_mount_whose_first_answer_was_late() {

@@ -99,7 +99,7 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, File,
 }
 
 /// A new file system, which is in no table of mounts and goes with its last descriptor.
-fn mount_nowhere(kind: &str, settings: &[(&str, String)]) -> io::Result<OwnedFd> {
+pub fn mount_nowhere(kind: &str, settings: &[(&str, String)]) -> io::Result<OwnedFd> {
     let draft = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     settings.iter().try_for_each(|(key, value)| fsconfig_set_string(&draft, *key, value))?;
     fsconfig_create(&draft)?;

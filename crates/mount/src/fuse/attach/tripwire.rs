@@ -84,7 +84,7 @@ struct Armed {
 
 pub struct Tripwire {
     state: Arc<Mutex<State>>,
-    _kept: UnixStream,
+    kept: UnixStream,
 }
 
 impl Wire {
@@ -117,17 +117,19 @@ impl Wire {
     pub fn arm(self, device: File, mount: &Arc<Shared>) -> io::Result<Tripwire> {
         // If this process is killed, the mount's own connection must end first, so that the canary has failed before any
         // `syncfs` goes on. The device must end last, since that writes its page, and nobody would answer.
-        let _kept = keep_until_last([device.as_fd(), self.connection.as_fd()])?;
+        // So would the end of the mount namespace.
+        let namespace = File::open("/proc/self/ns/mnt")?;
+        let kept = keep_until_last([namespace.as_fd(), device.as_fd(), self.connection.as_fd()])?;
         let (device, runtime) = (Arc::new(device), tokio::runtime::Handle::current());
         let mut state = self.state.lock();
         state.armed = Some(Armed { device, mount: Arc::downgrade(mount), runtime });
         state.reset(Page::Dirty)?;
-        Ok(Tripwire { state: self.state.clone(), _kept })
+        Ok(Tripwire { state: self.state.clone(), kept })
     }
 }
 
 /// Files that are on their way through a socket end only after all that a dying process has open, and from last to first.
-fn keep_until_last(files: [BorrowedFd; 2]) -> io::Result<UnixStream> {
+fn keep_until_last(files: [BorrowedFd; 3]) -> io::Result<UnixStream> {
     let (sender, receiver) = UnixStream::pair()?;
     for file in files.chunks(1) {
         let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
@@ -139,6 +141,11 @@ fn keep_until_last(files: [BorrowedFd; 2]) -> io::Result<UnixStream> {
 }
 
 impl Tripwire {
+    /// Whoever else holds the mount's connection must hold this too, so that the order of their ends is kept.
+    pub fn files(&self) -> BorrowedFd<'_> {
+        self.kept.as_fd()
+    }
+
     /// For the mount's end. A page that was left dirty would be written after this process had gone, and fail.
     ///
     /// The write is only begun here. A thread that waited for it, as in `fsync`, could not be killed. It would keep the

@@ -2,6 +2,8 @@
 //!
 //! So lines wait in a bounded queue for a thread of their own, and those that do not fit are counted and dropped.
 
+mod rotation;
+
 use std::{
     io::{self, Write},
     sync::{Arc, OnceLock},
@@ -11,6 +13,8 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 
+use self::rotation::StandardError;
+
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// How long a process that is about to end waits for its last lines.
 const LAST_WORDS: Duration = Duration::from_millis(500);
@@ -19,7 +23,7 @@ static STANDARD_ERROR: OnceLock<Arc<Queue>> = OnceLock::new();
 
 /// From now on [`Log`] never waits.
 pub fn start_queueing() -> io::Result<()> {
-    let queue = Queue::start(io::stderr())?;
+    let queue = Queue::start(StandardError::new())?;
     STANDARD_ERROR.get_or_init(|| queue);
     rankfs_proto::probe::FLUSH_LOG.get_or_init(|| flush);
     Ok(())
