@@ -1,14 +1,25 @@
 """Which jobs the health check in `deploy/slurm` touches, under a real Slurm. Each case runs the check itself, so none waits for it."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
 
-from rig import case, expected_to_fail
+from rig import case
 from slurm import CHECK, slurm, until
 
 PATIENCE = 120
+# From Slurm 23.02 on, `squeue` prints an exit code as STATUS:SIGNAL. This does so under any release.
+NEWER_SQUEUE = """#!/usr/bin/python3
+import subprocess, sys
+done = subprocess.run([{squeue!r}, *sys.argv[1:]], stdout=subprocess.PIPE, text=True)
+for cells in (line.split("|") for line in done.stdout.splitlines()):
+    if cells[2].isdigit():
+        cells[2] = f"{{int(cells[2]) >> 8}}:{{int(cells[2]) & 127}}"
+    print("|".join(cells))
+sys.exit(done.returncode)
+"""
 
 
 class Site:
@@ -22,7 +33,8 @@ class Site:
         subprocess.run(["ip", "address", "add", "127.0.0.2/8", "dev", "lo"], check=True)
         (folder / "check").write_text(
             '#!/bin/sh\n[ "$SLURMD_NODENAME" = broken ] || exit 0\n'
-            f"SLURM_CONF={folder}/conf RANKFS={cluster.binary} exec {CHECK} >>{folder}/check.log 2>&1\n"
+            f"PATH={folder}/bin:{os.environ['PATH']} SLURM_CONF={folder}/conf "
+            f"RANKFS={cluster.binary} exec {CHECK} >>{folder}/check.log 2>&1\n"
         )
         (folder / "check").chmod(0o755)
         lines = f"""ClusterName=case SlurmctldHost=localhost(127.0.0.1) SlurmUser=root AuthType=auth/none CredType=cred/none
@@ -38,6 +50,11 @@ class Site:
         for command in (["slurmctld"], ["slurmd", "-N", "healthy"], ["slurmd", "-N", "broken"]):
             subprocess.run(command, check=True)
         assert until(lambda: slurm("sinfo", "-h", "-o", "%t") == "idle", PATIENCE), self.logs()
+
+    def print_exit_codes_as_newer_releases_do(self):
+        (self.folder / "bin").mkdir()
+        (self.folder / "bin/squeue").write_text(NEWER_SQUEUE.format(squeue=shutil.which("squeue")))
+        (self.folder / "bin/squeue").chmod(0o755)
 
     def logs(self):
         return "".join(path.read_text()[-1000:] for path in self.folder.glob("*.log"))
@@ -102,9 +119,49 @@ def a_cancelled_job_that_exits_with_0_stays_cancelled(cluster, a, _):
 
 
 @case("E1301")
-@expected_to_fail
-def a_cancelled_job_that_exits_with_0_stays_cancelled_where_slurm_keeps_no_records(cluster, a, _):
-    return cancel_beside_a_dead_mount(cluster, a, "trap 'exit 0' TERM")
+def a_cancelled_job_that_exits_with_0_is_not_run_again_where_slurm_keeps_no_records(cluster, a, _):
+    site = Site(cluster, a)
+    job = site.submit("-w", "broken", script="trap 'exit 0' TERM")
+    site.kill_mount(), slurm("scancel", job)
+    return is_held(site, job)
+
+
+@case("E1301")
+def a_job_that_exits_with_0_frees_no_dependant_where_slurm_keeps_no_records(cluster, a, _):
+    site = Site(cluster, a)
+    job = site.submit("-w", "broken", script="trap 'exit 0' EXIT")
+    dependant = slurm("sbatch", "--parsable", "--chdir", site.folder, f"--dependency=afterok:{job}", "--wrap", "true")
+    site.kill_mount(), (site.folder / "fail").touch()
+    is_well, seen = is_held(site, job)
+    waits = slurm("squeue", "-h", "-t", "all", "-j", dependant, "-o", "%T %r")
+    return is_well and waits == "PENDING Dependency", f"{seen}; its dependant is {waits}"
+
+
+def is_held(site, job):
+    """A priority of 0 keeps it from running until somebody releases it, also once its node is back."""
+    site.jobs(), site.check()
+    state = slurm("squeue", "-h", "-t", "all", "-j", job, "-o", "%T %Q")
+    return state == "PENDING 0" and site.state() == "none", f"its state and priority are {state}; {site.logs()[-300:]}"
+
+
+@case("A2360")
+def a_finished_job_is_run_again_under_a_newer_slurm(cluster, a, _):
+    site = Site(cluster, a, settings=records_in(cluster))
+    site.print_exit_codes_as_newer_releases_do()
+    job = site.submit("-w", "broken", script="trap 'exit 0' EXIT")
+    site.kill_mount(), (site.folder / "fail").touch()
+    jobs = site.jobs()
+    return jobs == {job: "requeued"}, str(jobs)
+
+
+@case("A2360")
+def a_cancelled_job_stays_cancelled_under_a_newer_slurm(cluster, a, _):
+    site = Site(cluster, a)
+    site.print_exit_codes_as_newer_releases_do()
+    job = site.submit("-w", "broken")
+    site.kill_mount(), slurm("scancel", job)
+    jobs = site.jobs()
+    return jobs == {job: "CANCELLED"}, str(jobs)
 
 
 @case("E1301")
@@ -122,7 +179,8 @@ def a_job_that_exits_with_0_by_itself_beside_a_dead_mount_is_run_again(cluster, 
     job = site.submit("-w", "broken", script="trap 'exit 0' EXIT")
     site.kill_mount(), (site.folder / "fail").touch()
     jobs = site.jobs()
-    return jobs == {job: "requeued"}, str(jobs)
+    is_free = slurm("squeue", "-h", "-j", job, "-o", "%Q") != "0"
+    return jobs == {job: "requeued"} and is_free, f"{jobs}; it is not held: {is_free}"
 
 
 @case("A1302")

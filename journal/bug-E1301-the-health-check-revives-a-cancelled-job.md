@@ -1,6 +1,6 @@
 # E1301. The health check brings a cancelled job back
 
-State: open
+State: mended
 
 **Found by.** A tester, which was a model, on real processes: `site/health-check-revives-a-cancelled-job.py`.
 
@@ -14,6 +14,6 @@ A job that catches SIGTERM and exits with 0 looks like one that has finished, wh
 
 **Cost.** On a broken node, the epilog waits up to 10 s for that record.
 
-**What is left, and why no mend exists.** Where Slurm keeps no records, or they do not answer, such a job is still requeued. Seven ways to end were compared by `squeue`'s fields and its filter on states, by `scontrol show job` and by the epilog's variables. Slurm 22.05's source agrees: no other command shows the state beneath COMPLETING. The node's log says CANCELLED for any SIGTERM, also one after which the job counts as finished. Deciding after the epilog would let a finished job's dependants start without its output. So the check errs towards running a job again.
+**Without records.** Where Slurm keeps none, or they do not answer, such a job was still requeued. Seven ways to end were compared by `squeue`'s fields and its filter on states, by `scontrol show job` and by the epilog's variables. Slurm 22.05's source agrees: no other command shows the state beneath COMPLETING. The node's log says CANCELLED for any SIGTERM, also one after which the job counts as finished. Deciding after the epilog would let a finished job's dependants start without its output. This entry said that no mend exists, having weighed only those two outcomes. There is a third: `scontrol requeuehold`. A held job neither runs again nor frees its dependants, and a person decides. The cost is that on a site with no accounting, a job that exits with 0 just as its mount dies waits for `scontrol release`.
 
-**Test.** The cases of E1301. `a_cancelled_job_that_exits_with_0_stays_cancelled_where_slurm_keeps_no_records` is expected to fail.
+**Test.** The cases of E1301. The one that was expected to fail asked for the state CANCELLED, which cannot be known. Two replace it: the cancelled job does not run again, and a finished one frees no dependant.
