@@ -101,7 +101,8 @@ def a_second_import_spares_a_file_that_was_saved_on_both_sides(cluster, a, b):
 def a_second_import_replaces_exactly_the_files_that_nobody_has_changed_here(cluster, a, b):
     """Every source changes. No time tells which copies have changed too."""
     spared = ["same-time", "emptied", "moved-to", "linked-to", "link", "both1", "both2", "other/f"]
-    replaced = ["older", "chmodded", "pair1", "pair2", "crowded", "empty", "moved-from"]
+    spared += ["chmodded", "moved-from"]
+    replaced = ["older", "pair1", "pair2", "crowded", "empty"]
     source = source_with(
         cluster,
         """mkdir dir other; ln -s old link; touch empty

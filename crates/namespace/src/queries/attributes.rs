@@ -95,7 +95,7 @@ pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {
     let xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
     let shown = xattrs
         .into_keys()
-        .filter(|name| &**name != ORIGIN_XATTR)
+        .filter(|name| !name.starts_with(ORIGIN_XATTR))
         .filter(|name| caller.is_root() || !name.starts_with(b"trusted."));
     Ok(Answer::Names(node.core().acls.names().chain(shown).collect()))
 }

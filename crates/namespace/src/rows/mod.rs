@@ -19,8 +19,8 @@ pub use self::{
     seals::{Dismantle, Mark, Stage, hidden_name, is_hidden, past_hidden, steps_of, was_closed},
 };
 
-/// The attribute in which the import of a tree notes where a directory came from. It is never listed, so no copier carries it
-/// to another directory, removes it, or takes it for a difference.
+/// The attribute in which the import of a tree notes where a directory came from. Neither it nor any that begins like it is
+/// ever listed, so no copier carries one to another directory, removes it, or takes it for a difference.
 pub const ORIGIN_XATTR: &[u8] = b"trusted.rankfs.origin";
 
 /// Numbers a rank's sessions. It is never reused.

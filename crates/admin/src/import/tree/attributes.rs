@@ -71,6 +71,11 @@ pub async fn pass_on_read(client: &Client, original: &Original, found: &Attr) ->
     Ok(())
 }
 
+/// Whether [`apply`] needs more than one change.
+pub fn takes_steps((found, found_xattrs): (&Attr, &Xattrs), (core, xattrs): (&Core, &Xattrs)) -> bool {
+    found_xattrs != xattrs || !((found.core.uid, found.core.gid) == (core.uid, core.gid) || xattrs.is_empty())
+}
+
 /// `times`, and a stamp among them, go with the last change. Returns the new attributes, if it has changed any.
 pub async fn apply(
     client: &Client,
@@ -84,7 +89,7 @@ pub async fn apply(
     // A chown takes a file's capabilities, even if it changes nothing.
     let (uid, gid) = if has_owner { (None, None) } else { (Some(core.uid), Some(core.gid)) };
     let mut last = SetAttr { uid, gid, mode: mode(core.mode), ..times };
-    if found_xattrs != xattrs || !(has_owner || xattrs.is_empty()) {
+    if takes_steps((found, found_xattrs), (core, xattrs)) {
         let list = Name::new(ACCESS_LIST);
         let means_the_same = has_owner && found_xattrs.get(&list) == xattrs.get(&list);
         let meanwhile = if means_the_same { found.core.mode & core.mode } else { 0 };

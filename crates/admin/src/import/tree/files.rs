@@ -15,7 +15,9 @@ use super::{
     attributes::{self, pass_on_read, times_of},
     contents,
     links::Shared,
+    merge::WRITTEN,
     origins::may_let_more_in,
+    records::Arrival,
     source::{Original, Xattrs},
     stamps::Stamp,
     tally::Done,
@@ -31,6 +33,8 @@ pub struct Place {
     pub stamp: Stamp,
     pub name: Name,
     pub found: Option<Attr>,
+    /// What an earlier run has brought there.
+    pub arrival: Option<Arrival>,
 }
 
 impl Importer {
@@ -48,6 +52,7 @@ impl Importer {
         if place.found.as_ref().is_some_and(|found| found.handle.ino == handle.ino) {
             return Ok(Done::Unchanged);
         }
+        self.spare_users_work(original, &place).await?;
         let (root, staged) = (&Caller::root(), self.stage.new_name());
         let replaced = self.make_way(&place).await?;
         if let Some(version) = stamped {
@@ -64,6 +69,7 @@ impl Importer {
     }
 
     async fn keep_or_copy(&self, original: &Arc<Original>, place: &Place) -> Result<(Shared, Done)> {
+        self.spare_users_work(original, place).await?;
         let xattrs = self.xattrs.wanted_of(original)?;
         if let Some(found) = &place.found
             && self.has_contents_of(original, found, place.stamp).await?
@@ -76,9 +82,8 @@ impl Importer {
                 times_of(original, Some(found))
             };
             let found_xattrs = self.xattrs.found_at(&self.client, found.handle).await?;
-            let applied =
-                attributes::apply(&self.client, (found, &found_xattrs), (&original.core, &xattrs), times);
-            let done = Done::updated_if(applied.await?.is_some());
+            let done =
+                Done::updated_if(self.update((found, &found_xattrs), (original, &xattrs), times).await?);
             let passes_on = original.links() > 1 && place.stamp.is_on(&self.client, found).await?;
             let stamped = passes_on.then(|| found.core.version.into());
             return Ok((Shared { handle: found.handle, stamped }, done));
@@ -148,7 +153,12 @@ impl Importer {
         Ok(applied.await?.unwrap_or(made))
     }
 
-    async fn has_contents_of(&self, original: &Arc<Original>, found: &Attr, stamp: Stamp) -> Result<bool> {
+    pub(super) async fn has_contents_of(
+        &self,
+        original: &Arc<Original>,
+        found: &Attr,
+        stamp: Stamp,
+    ) -> Result<bool> {
         let (root, core) = (&Caller::root(), &original.core);
         match found.core.kind {
             kind if kind != core.kind => Ok(false),
@@ -168,10 +178,15 @@ impl Importer {
                 if !(is_in_doubt || self.options.checksum) {
                     return Ok(true);
                 }
-                contents::is_the_same(original, &self.files.open(root, found.handle, READING).await?.0).await
+                self.is_the_same(original, found).await
             }
             _ => Ok(found.core.rdev == core.rdev),
         }
+    }
+
+    pub(super) async fn is_the_same(&self, original: &Arc<Original>, found: &Attr) -> Result<bool> {
+        contents::is_the_same(original, &self.files.open(&Caller::root(), found.handle, READING).await?.0)
+            .await
     }
 
     /// Returns what is left at the place, for a rename to replace.
@@ -187,7 +202,7 @@ impl Importer {
             !matches!(found.core.kind, Kind::File | Kind::Symlink) || found.core.lacks_contents();
         ensure!(
             self.options.overwrite || holds_nothing || place.stamp.is_on(&self.client, found).await?,
-            "a file that was written in rankfs, or moved there, has its name: move that away, or use --overwrite"
+            WRITTEN
         );
         Ok(Some(found))
     }

@@ -3,13 +3,16 @@
 //! ```text
 //! walk.rs ─▶ files.rs ─▶ contents.rs, attributes.rs ─▶ stage.rs: a rename gives the whole file its name
 //! ```
-//! It keeps no notes of its progress. A run compares each name with what it finds, so the same code resumes and brings a copy up to date.
+//! A run compares each name with what it finds, so the same code resumes and brings a copy up to date. `records.rs` and `merge.rs`
+//! keep it from undoing what users have done to the copy.
 
 mod attributes;
 mod contents;
 mod files;
 mod links;
+mod merge;
 mod origins;
+mod records;
 mod replacing;
 mod review;
 mod source;
@@ -29,12 +32,13 @@ pub use self::tally::Totals;
 use self::{
     attributes::XattrFilter,
     links::Links,
+    records::Records,
     replacing::Replacer,
     review::Listed,
     source::Original,
     stage::Stage,
     tally::{Done, Tally},
-    walk::{DIRECTORIES_AT_ONCE, Directory, NAMES_AT_ONCE},
+    walk::{DIRECTORIES_AT_ONCE, NAMES_AT_ONCE},
 };
 pub(super) use self::{origins::note_for_listed, stamps::Stamp};
 use crate::subtree::{locate, pin};
@@ -44,7 +48,7 @@ pub struct Options {
     pub rank: Option<RankId>,
     /// Compares the contents of every file that is there already.
     pub checksum: bool,
-    /// Replaces files that were written in the file system too, and opens directories that are not their sources' copies.
+    /// Undoes all that users have done to the copy, and opens directories that are not their sources' copies.
     pub overwrite: bool,
     pub without_xattrs: Vec<Name>,
 }
@@ -58,12 +62,14 @@ struct Importer {
     links: Links,
     replacer: Replacer,
     listed: Listed,
+    records: Records,
     tally: Tally,
     name_turns: Arc<Semaphore>,
     directory_turns: Arc<Semaphore>,
 }
 
-/// Makes the directory `path` like `source`, except that it removes no name which the source lacks. `paths` must be an
+/// Makes the directory `path` like `source`, except that it removes no name which the source lacks, and keeps users'
+/// changes. `paths` must be an
 /// administrator's. All that it has done is safe when it returns, and each name that failed has been reported.
 pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: Options) -> Result<Totals> {
     rankfs_net::raise_descriptor_limit();
@@ -73,7 +79,10 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
     let xattrs = XattrFilter { left_out: options.without_xattrs.clone() };
     xattrs.wanted_of(&original)?;
     let (top, is_new) = find_or_make_top(paths, path, options.rank).await?;
-    origins::adopt(client, &options, &original, &top).await?;
+    // One that has been given its look before may since have got another from its users, which stays.
+    if Records::new(client).note(&top, records::LOOK).await?.is_none() {
+        origins::adopt(client, &options, &original, &top).await?;
+    }
 
     let importer = Arc::new(Importer {
         client: client.clone(),
@@ -84,19 +93,24 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
         links: Links::default(),
         replacer: Replacer::new(client),
         listed: Listed::default(),
+        records: Records::new(client),
         tally: Tally::new(top.handle.rank),
         name_turns: Semaphore::new(NAMES_AT_ONCE).into(),
         directory_turns: Semaphore::new(DIRECTORIES_AT_ONCE).into(),
     });
-    let dir = Arc::new(Directory { original, copy: top.handle, is_new, path: shown, stamp: Stamp::of(path) });
+    let dir = match importer.enter(original, (&top, is_new), (shown, Stamp::of(path))).await {
+        Err(error) => return importer.stage.remove(client).await.and(Err(error)),
+        Ok(dir) => dir,
+    };
     let fill = async {
-        let was_guarded_anew = importer.guard(&dir.original, &top).await?;
+        let mut guarded = importer.guard(&dir.original, &top).await?;
         importer.fill(&dir).await?;
+        importer.note_look(&top, &mut guarded).await?;
         if !importer.tally.has_given_up() {
             let (importer, top) = (importer.clone(), dir.clone());
             spawn_blocking(move || importer.listed.review(&top, &importer.tally)).await?;
         }
-        anyhow::Ok(was_guarded_anew)
+        anyhow::Ok(guarded.has_changed)
     };
     let filled = select! {
         filled = fill => filled,

@@ -50,7 +50,7 @@ pub fn note_for_listed(number: u64, since: Timestamp) -> Result<Bytes> {
     Ok(postcard::to_stdvec(&Origin { original: Birth::listed(number), since })?.into())
 }
 
-async fn is_copy_of(client: &Client, original: &Original, copy: &Attr) -> Result<bool> {
+pub async fn is_copy_of(client: &Client, original: &Original, copy: &Attr) -> Result<bool> {
     let Ok(origin) = postcard::from_bytes::<Origin>(&note_of(client, copy.handle).await?) else {
         return Ok(false);
     };

@@ -13,7 +13,7 @@ const LOG_EVERY: Duration = Duration::from_secs(5);
 /// So many have a common cause, such as a full store, and the rest of a large tree would only repeat it.
 const MAX_FAILURES: u64 = 10_000;
 
-/// Each name counts once, in `copied`, `updated`, `unchanged` or `failed`.
+/// Each name counts once, in `copied`, `updated`, `unchanged`, `kept` or `failed`.
 #[derive(Clone, Copy, Default, serde::Serialize)]
 pub struct Totals {
     /// That of the top.
@@ -26,6 +26,8 @@ pub struct Totals {
     /// Only their attributes differed.
     pub updated: u64,
     pub unchanged: u64,
+    /// Users have changed, removed or renamed them, and their sources have not changed. A directory counts for all below it.
+    pub kept: u64,
     pub failed: u64,
 }
 
@@ -34,7 +36,11 @@ impl fmt::Display for Totals {
         let [copied, updated, unchanged, failed] =
             [self.copied, self.updated, self.unchanged, self.failed].map(HumanCount);
         let bytes = HumanBytes(self.stored_bytes);
-        write!(f, "{copied} copied ({bytes}), {updated} updated, {unchanged} unchanged, {failed} failed")
+        write!(f, "{copied} copied ({bytes}), {updated} updated, {unchanged} unchanged, {failed} failed")?;
+        if self.kept > 0 {
+            write!(f, ", {} left as users have changed them", HumanCount(self.kept))?;
+        }
+        Ok(())
     }
 }
 
@@ -85,6 +91,11 @@ impl Tally {
     pub fn fail(&self, path: &[u8], error: &anyhow::Error) {
         self.add(|totals| totals.failed += 1);
         self.line.suspend(|| eprintln!("rankfs: \"{}\" was not imported: {error:#}", path.escape_ascii()));
+    }
+
+    pub fn keep(&self, path: &[u8], why: &anyhow::Error) {
+        self.add(|totals| totals.kept += 1);
+        self.line.suspend(|| eprintln!("rankfs: \"{}\" is left alone: {why:#}", path.escape_ascii()));
     }
 
     pub fn has_given_up(&self) -> bool {

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use rankfs_namespace::import::STAGE_PREFIX;
-use rankfs_proto::{Attr, Caller, Handle, Kind, Name, ops::SetAttr};
+use rankfs_proto::{Attr, Caller, Handle, Kind, Name};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
     Importer,
-    attributes::{self, pass_on_read, times_of},
+    attributes::{pass_on_read, times_of},
     files::Place,
-    origins,
+    merge::{InTheWay, Kept},
+    records::{Arrival, Arrivals, Look, Record, State, digest_of},
     review::Names,
     source::{Changed, Original},
     stamps::Stamp,
@@ -39,26 +41,56 @@ pub struct Directory {
     /// From the top, for messages.
     pub path: Vec<u8>,
     pub stamp: Stamp,
+    record: Record,
+    met: Mutex<Met>,
+}
+
+/// What this run has found in a directory so far.
+#[derive(Default)]
+struct Met {
+    /// For its next record.
+    arrivals: Arrivals,
+    /// Of all below it that needs nothing more. So it is not its source's if anything has failed.
+    state: State,
 }
 
 impl Directory {
     fn path_of(&self, name: &[u8]) -> Vec<u8> {
         [&self.path[..], b"/", name].concat()
     }
+
+    fn arrival_of(&self, name: &[u8]) -> Option<Arrival> {
+        self.record.arrivals.get(&digest_of(name)).copied()
+    }
+
+    fn note(&self, name: &[u8], look: Look, state: State) {
+        let mut met = self.met.lock();
+        met.arrivals.insert(digest_of(name), Arrival { look, state, is_contested: false });
+        met.state = met.state.plus(state);
+    }
 }
 
 impl Importer {
-    /// Gives a directory its owner, mode and lists. That comes before anything is put in it, which they must guard.
-    pub(super) async fn guard(&self, original: &Original, copy: &Attr) -> Result<bool> {
-        let (xattrs, found_xattrs) =
-            (self.xattrs.wanted_of(original)?, self.xattrs.found_at(&self.client, copy.handle).await?);
-        let applied = attributes::apply(
-            &self.client,
-            (copy, &found_xattrs),
-            (&original.core, &xattrs),
-            SetAttr::default(),
-        );
-        Ok(applied.await?.is_some())
+    pub(super) async fn enter(
+        &self,
+        original: Arc<Original>,
+        (copy, is_new): (&Attr, bool),
+        (path, stamp): (Vec<u8>, Stamp),
+    ) -> Result<Arc<Directory>> {
+        let record = match self.records.load(copy).await {
+            Err(_) if self.options.overwrite => Record::default(),
+            record => record
+                .context("its record of earlier runs cannot be read, and only --overwrite can do without")?,
+        };
+        Ok(Arc::new(Directory {
+            original,
+            copy: copy.handle,
+            is_new,
+            path,
+            stamp,
+            record,
+            met: Mutex::default(),
+        }))
     }
 
     /// For a directory that has been filled. Returns whether they were wrong.
@@ -79,7 +111,19 @@ impl Importer {
         let mut tasks = JoinSet::new();
         let listed = self.start_all_in(dir, &mut tasks).await;
         tasks.join_all().await;
-        listed
+        let mut arrivals = std::mem::take(&mut dir.met.lock().arrivals);
+        if listed.is_err() || self.tally.has_given_up() {
+            dir.record.arrivals.iter().for_each(|(name, old)| _ = arrivals.entry(*name).or_insert(*old));
+        }
+        listed.and(self.records.replace(dir.copy, &dir.record, arrivals).await)
+    }
+
+    fn fail(&self, dir: &Directory, name: &[u8], error: &anyhow::Error) {
+        self.tally.fail(&dir.path_of(name), error);
+        if let Some(old) = dir.arrival_of(name) {
+            let is_contested = old.is_contested || error.is::<InTheWay>();
+            dir.met.lock().arrivals.insert(digest_of(name), Arrival { is_contested, ..old });
+        }
     }
 
     async fn start_all_in(self: &Arc<Self>, dir: &Arc<Directory>, tasks: &mut JoinSet<()>) -> Result<()> {
@@ -110,7 +154,7 @@ impl Importer {
                 match child {
                     Ok(Some(child)) => self.start(dir, name, Arc::new(child), tasks).await?,
                     Ok(None) => {}
-                    Err(error) => self.tally.fail(&dir.path_of(&name), &error),
+                    Err(error) => self.fail(dir, &name, &error),
                 }
                 while let Some(ended) = tasks.try_join_next() {
                     ended?;
@@ -151,9 +195,13 @@ impl Importer {
         original: Arc<Original>,
     ) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            match self.import_latest(&dir, &name, original).await {
-                Ok(done) => done.into_iter().for_each(|done| self.tally.count(done)),
-                Err(error) => self.tally.fail(&dir.path_of(&name), &error),
+            match (self.import_latest(&dir, &name, original).await, dir.arrival_of(&name)) {
+                (Ok(done), _) => done.into_iter().for_each(|done| self.tally.count(done)),
+                (Err(why), Some(Arrival { look, state, .. })) if why.is::<Kept>() => {
+                    self.tally.keep(&dir.path_of(&name), &why);
+                    dir.note(&name, look, why.downcast_ref().and_then(|Kept(_, now)| *now).unwrap_or(state));
+                }
+                (Err(error), _) => self.fail(&dir, &name, &error),
             }
         })
     }
@@ -169,15 +217,16 @@ impl Importer {
             bail!("its name is kept for what an import has not finished");
         }
         if original.core.kind == Kind::Directory {
-            return self
-                .import_directory(original, self.look_up(dir, name).await?, dir.path_of(name))
-                .await
-                .map(Some);
+            return self.import_directory(dir, original, self.look_up(dir, name).await?).await.map(Some);
         }
         for _ in 0..TRIES_AT_A_CHANGING_FILE {
             match self.import_file(&original, self.look_up(dir, name).await?).await {
                 Err(error) if error.is::<Changed>() => {}
-                done => return done.map(Some),
+                Err(error) => return Err(error),
+                Ok(done) => {
+                    dir.note(name, self.look_of(&original)?, State::of(name, &original));
+                    return Ok(Some(done));
+                }
             }
             let (parent, name) = (dir.original.clone(), name.clone());
             let Some(latest) = spawn_blocking(move || parent.child(&name)).await?? else { return Ok(None) };
@@ -189,15 +238,22 @@ impl Importer {
 
     async fn look_up(&self, dir: &Directory, name: &Name) -> Result<Place> {
         let found = if dir.is_new { None } else { super::find(&self.client, dir.copy, name).await? };
-        Ok(Place { dir: dir.copy, stamp: dir.stamp.child(name), name: name.clone(), found })
+        Ok(Place {
+            dir: dir.copy,
+            stamp: dir.stamp.child(name),
+            name: name.clone(),
+            found,
+            arrival: dir.arrival_of(name),
+        })
     }
 
     async fn import_directory(
         self: &Arc<Self>,
+        parent: &Directory,
         original: Arc<Original>,
         place: Place,
-        path: Vec<u8>,
     ) -> Result<Done> {
+        self.spare_users_work(&original, &place).await?;
         let root = &Caller::root();
         let (copy, is_new) = match place.found.clone().filter(|found| found.core.kind == Kind::Directory) {
             Some(found) => (found, false),
@@ -208,11 +264,13 @@ impl Importer {
                 (self.client.mkdir(root, place.dir, &place.name, 0).await?.outcome, true)
             }
         };
-        origins::adopt(&self.client, &self.options, &original, &copy).await?;
-        let was_guarded_anew = self.guard(&original, &copy).await?;
-        let dir = Arc::new(Directory { original, copy: copy.handle, is_new, path, stamp: place.stamp });
+        let mut guarded = self.guard(&original, &copy).await?;
+        let dir = self.enter(original, (&copy, is_new), (parent.path_of(&place.name), place.stamp)).await?;
         self.fill(&dir).await?;
-        let has_changed = self.restore_times(&dir).await? || was_guarded_anew;
+        self.note_look(&copy, &mut guarded).await?;
+        let state = State::of(&place.name, &dir.original).plus(dir.met.lock().state);
+        parent.note(&place.name, Look::of_directory(copy.handle), state);
+        let has_changed = self.restore_times(&dir).await? || guarded.has_changed;
         Ok(if is_new { Done::Copied } else { Done::updated_if(has_changed) })
     }
 }
