@@ -394,7 +394,7 @@ def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):
     for _ in range(3):
         run(cluster, "backup", cluster.folder / "backup")
     for name in snapshots(cluster):
-        run(cluster, "snapshot", "remove", name)
+        run(cluster, "snapshot", "remove", "--yes", name)
     checkpoint(cluster)
     _, top = lose_the_ledger(cluster)
     (top / "later").touch()
@@ -638,7 +638,7 @@ def the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named(cluster
     job.communicate()
     await_collection(cluster, top, [0])
     assert orphan <= blocks(cluster), "it went while a snapshot might have had it"
-    run(cluster, "snapshot", "remove", *snapshots(cluster))
+    run(cluster, "snapshot", "remove", "--yes", *snapshots(cluster))
     await_collection(cluster, top, [0])
     run(cluster, "check")
     top = start(cluster)
@@ -687,7 +687,7 @@ def restored_keeps_the_blocks_of_a_rank_that_the_restore_has_undone(cluster, a, 
     top = start(cluster)
     run(cluster, "backup", other)
     for name in set(snapshots(cluster)) - {"restored", "just-restored"}:
-        run(cluster, "snapshot", "remove", name)
+        run(cluster, "snapshot", "remove", "--yes", name)
     await_collection(cluster, top, [0]), stop(cluster)
     done = cluster.run("restore", cluster.folder / "backup", "--snapshot", second)
     return done.returncode == 0 and (start(cluster) / "lab/file").read_bytes() == contents, done.stdout + done.stderr
@@ -729,5 +729,5 @@ def a_purge_after_a_repair_knows_that_clients_have_gone(cluster, a, _):
     for ledger in stored(cluster, "rank.0.ledger.*"):
         damage(ledger, "missing")
     repair(cluster, "--yes"), run(cluster, "up")
-    removed = run(cluster, "find", "/", "--unused-for", "30d", "--delete").split()
+    removed = run(cluster, "find", "/", "--unused-for", "30d", "--unchanged-for", "0s", "--delete").split()
     return removed == ["/old"], f"it removed {removed}"

@@ -249,7 +249,7 @@ def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
         sys.executable, "-c", script, b / name, rounds, within=within
     )  # it keeps nothing
     served = job("first", 10_000, 30)
-    removed = all(ends(*cluster.command, "snapshot", "remove", name, within=30) for name in names)
+    removed = all(ends(*cluster.command, "snapshot", "remove", "--yes", name, within=30) for name in names)
     recovered = job("second", 10, 20)
     return served and removed and recovered, (
         f"the store went from {before}% to {max(levels)}%; a job that keeps nothing {'works' if served else 'hangs'}, "
@@ -378,7 +378,7 @@ def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
     c = cluster.mount("c")
     cluster.run("check").check_returncode()
     [snapshot] = json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]
-    cluster.run("snapshot", "remove", snapshot["name"]).check_returncode()
+    cluster.run("snapshot", "remove", "--yes", snapshot["name"]).check_returncode()
     shutil.rmtree(c / "files")
     until = time.monotonic() + 70
     while (left := len(stored("block.*"))) and time.monotonic() < until:

@@ -35,7 +35,7 @@ def a_second_import_brings_later_times_of_access(cluster, a, _):
     for path in (source / "read there", a / "lab/read here"):
         os.utime(path, (time.time(), LONG_AGO))
     run(cluster, "import", "/lab", "--tree", source)
-    found = run(cluster, "find", "/lab", "--unused-for", "30d").splitlines()
+    found = run(cluster, "find", "/lab", "--unused-for", "30d", "--unchanged-for", "0s").splitlines()
     return found == ["/lab/unread"], f"a purge would take {found}"
 
 

@@ -44,7 +44,7 @@ def a_limited_mounts_read_of_a_linked_file_keeps_it_from_a_purge(cluster, a, _):
         shell(view, f"cat {name}", ALICE)
     files = [a / "project" / name for name in views]
     seconds_until(lambda: all(time.time() - file.stat().st_atime < DAY for file in files), 60)
-    cluster.run("find", "/project", "--unused-for", "30d", "--delete").check_returncode()
+    cluster.run("find", "/project", "--unused-for", "30d", "--unchanged-for", "0s", "--delete").check_returncode()
     return all(file.exists() for file in files), f"left: {sorted(os.listdir(a / 'project'))}"
 
 

@@ -24,7 +24,7 @@ def make_old(*paths):
 
 
 def purge(cluster, top="/", age="30d"):
-    return sorted(run(cluster, "find", top, "--unused-for", age, "--delete").split())
+    return sorted(run(cluster, "find", top, "--unused-for", age, "--unchanged-for", "0s", "--delete").split())
 
 
 def hold_too_late(cluster, file, silent, *words):

@@ -156,7 +156,7 @@ class History:
 
 def without_backups(cluster, top, at_first):
     """Once the release's backup is restored and all are given up, what came later goes, and nothing else."""
-    run(cluster, "snapshot", "remove", "restored")
+    run(cluster, "snapshot", "remove", "restored", "--yes")
     wait_until(lambda: not stored(cluster, "rank.0.leftovers.*"), "the leftovers are deleted")
     run(cluster, "check")
     return differences(cluster, top / "tree", "backup") + [f"{it} is leaked" for it in blocks(cluster) - at_first]
@@ -291,7 +291,7 @@ def what_was_written_after_a_backup_goes_with_the_restores_snapshot(cluster, a, 
     run(cluster, "snapshot", "create", "other"), run(cluster, "snapshot", "remove", "other")
     await_collection(cluster, top, [0])
     kept = contents()
-    run(cluster, "snapshot", "remove", "restored")
+    run(cluster, "snapshot", "remove", "restored", "--yes")
     wait_until(lambda: not stored(cluster, "rank.0.leftovers.*"), "the leftovers are deleted")
     run(cluster, "check")
     return kept == both and contents() == first, f"gone too soon: {both - kept}; leaked: {contents() - first}"

@@ -128,7 +128,7 @@ def a_drain_keeps_snapshots_and_backups_whole(cluster, a, _):
         umount a b; rankfs down; rankfs restore backup; rankfs up --mount again
         diff -r original again/far/work; rankfs rank drain 1; diff -r original again/far/.snap/restored/work
         packs() {{ find cluster/store/data -name 'rank.1.pack.*'; }}
-        [ -n "$(packs)" ]; rankfs snapshot remove restored
+        [ -n "$(packs)" ]; rankfs snapshot remove restored --yes
         while [ -n "$(packs)" ]; do sleep 0.2; done
         diff -r original again/far/work; rankfs check""",
     )

@@ -330,7 +330,7 @@ def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
     stop_daemons(cluster), cluster.run("restore", cluster.folder / "backup").check_returncode(), start_daemons(cluster)
     d = cluster.mount("d")
     restored = reads_back(d)
-    (d / "large").unlink(), cluster.run("snapshot", "remove", "restored").check_returncode(), time.sleep(30)
+    (d / "large").unlink(), cluster.run("snapshot", "remove", "restored", "--yes").check_returncode(), time.sleep(30)
     left = names(DATA, "block.")
     return (
         not unnamed and whole and restored and not left,

@@ -27,6 +27,9 @@ getent passwd rankfs >/dev/null || useradd --system --user-group --home-dir /non
 %post
 [ ! -d /run/systemd/system ] || systemctl daemon-reload
 
+%triggerin -- plocate, mlocate
+/usr/share/rankfs/spare-from-updatedb
+
 %preun
 [ "$1" != 0 ] || [ ! -d /run/systemd/system ] || systemctl stop 'rankfs-server@*' 'rankfs-mon@*'
 

@@ -30,28 +30,49 @@ pub fn refuse_users_links(path: &Path) -> Result<()> {
     open(path).err().filter(anyhow::Error::is::<UntrustedLink>).map_or(Ok(()), Err)
 }
 
+/// What one name leads to.
+pub enum Step {
+    Directory(File),
+    /// A symbolic link's target.
+    Link(PathBuf),
+    Other(File),
+}
+
+/// The name may be `/`.
+pub fn step(at: &File, name: &OsStr) -> Result<Step> {
+    let open = |flags| {
+        // Only a call that asks for a directory sets off an automounter.
+        let as_directory = openat(at, name, flags | OFlags::DIRECTORY, Mode::empty());
+        let as_directory = as_directory.map(|it| Step::Directory(it.into()));
+        as_directory.or_else(|_| openat(at, name, flags, Mode::empty()).map(|it| Step::Other(it.into())))
+    };
+    let (link, next) = match open(FLAGS)? {
+        Step::Other(next) => (next.metadata()?, next),
+        directory => return Ok(directory),
+    };
+    if !link.is_symlink() {
+        return Ok(Step::Other(next));
+    }
+    let dir = at.metadata()?;
+    let is_trusted =
+        !rustix::process::geteuid().is_root() || is_roots_link(link.uid(), (dir.uid(), dir.mode() as u16));
+    ensure!(is_trusted, UntrustedLink(Name::new(name.as_bytes())));
+    // One such as /proc/PID/root does not lead where its text says.
+    if fstatfs(at)?.f_type == PROC_SUPER_MAGIC {
+        return Ok(open(FLAGS - OFlags::NOFOLLOW)?);
+    }
+    Ok(Step::Link(OsStr::from_bytes(readlinkat(&next, "", Vec::new())?.as_bytes()).into()))
+}
+
 fn open_from(mut at: File, path: &Path, links_left: &mut usize) -> Result<File> {
     for name in path {
-        // Only a call that asks for a directory sets off an automounter.
-        let as_directory = openat(&at, name, FLAGS | OFlags::DIRECTORY, Mode::empty());
-        let next = File::from(as_directory.or_else(|_| openat(&at, name, FLAGS, Mode::empty()))?);
-        let link = next.metadata()?;
-        if !link.is_symlink() {
-            at = next;
-            continue;
-        }
-        let dir = at.metadata()?;
-        let is_trusted = !rustix::process::geteuid().is_root()
-            || is_roots_link(link.uid(), (dir.uid(), dir.mode() as u16));
-        ensure!(is_trusted, UntrustedLink(Name::new(name.as_bytes())));
-        *links_left = links_left.checked_sub(1).ok_or(Errno::Loop)?;
-        // One such as /proc/PID/root does not lead where its text says.
-        if fstatfs(&at)?.f_type == PROC_SUPER_MAGIC {
-            at = openat(&at, name, FLAGS - OFlags::NOFOLLOW, Mode::empty())?.into();
-            continue;
-        }
-        let target = readlinkat(&next, "", Vec::new())?;
-        at = open_from(at, OsStr::from_bytes(target.as_bytes()).as_ref(), links_left)?;
+        at = match step(&at, name)? {
+            Step::Directory(next) | Step::Other(next) => next,
+            Step::Link(target) => {
+                *links_left = links_left.checked_sub(1).ok_or(Errno::Loop)?;
+                open_from(at, &target, links_left)?
+            }
+        };
     }
     Ok(at)
 }

@@ -7,9 +7,15 @@ use rankfs_client::Client;
 use rankfs_proto::{
     ops::{Answer, Query},
     snapshot::{
-        BACKUP_PREFIX, MAX_NAME_BYTES, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Snapshot, SnapshotList,
+        BACKUP_PREFIX, MAX_NAME_BYTES, MAX_SNAPSHOTS, RESTORED, SCHEDULED_PREFIX, Snapshot, SnapshotList,
         SnapshotRequest, count_like, is_valid_name,
     },
+};
+use tokio::task::spawn_blocking;
+
+use crate::{
+    backup::replaced,
+    repair::silence::{self, Then},
 };
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
@@ -35,7 +41,7 @@ pub async fn find(client: &Client, name: &str) -> Result<Snapshot> {
 pub async fn create(client: &Client, name: &str) -> Result<Snapshot> {
     ensure!(
         is_valid_name(name),
-        "a snapshot's name has 1 to {MAX_NAME_BYTES} letters, digits and any of . _ - : and does not begin with \
+        "a snapshot's name has 1 to {MAX_NAME_BYTES} letters, digits and any of . _ - : + and does not begin with \
          {SCHEDULED_PREFIX}, which is for the schedule. It cannot be . or .."
     );
     let (nonce, began, mut explained) = (rand::random(), Instant::now(), None);
@@ -67,12 +73,18 @@ pub async fn ensure_room_for_another_backup(client: &Client) -> Result<()> {
     let backups = count_like(BACKUP_PREFIX, &ask(client, SnapshotRequest::List).await?.snapshots);
     ensure!(
         backups + 1 < MAX_SNAPSHOTS,
-        "there are {backups} backups already: reuse the folder of one, or remove its snapshot to give it up"
+        "there are {backups} backups already: reuse the folder of one, or give one up with `rankfs snapshot remove --yes`"
     );
     Ok(())
 }
 
 /// The ranks free its space afterwards.
 pub async fn remove(client: &Client, name: &str) -> Result<()> {
-    ask(client, SnapshotRequest::Remove(find(client, name).await?.id)).await.map(drop)
+    let snapshot = find(client, name).await?;
+    if name == RESTORED {
+        // What a restore has replaced cannot be gone back to once its contents may be freed.
+        let pools = client.pools().clone().with_reserve();
+        spawn_blocking(move || replaced::discard_all(&silence::open_metadata(&pools, Then::Wait)?)).await??;
+    }
+    ask(client, SnapshotRequest::Remove(snapshot.id)).await.map(drop)
 }

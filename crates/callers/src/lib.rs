@@ -187,9 +187,17 @@ pub fn group_of(pid: u32) -> u32 {
     group.and_then(Result::ok).map_or(UNSEEN, |group| group.as_raw() as u32)
 }
 
-/// By the environment that its program was started with. Reading that can wait for as long as one of the process's own
-/// calls does, so no request may wait for this.
+/// By the environment that its program was started with, or else that of the nearest ancestor which names one: `env -` and
+/// containers begin with an empty one. Reading that can wait for as long as one of the process's own calls does, so no request
+/// may wait for this.
 pub fn scheduler_job(pid: u32) -> std::io::Result<Option<rankfs_proto::load::Tag>> {
+    const MAX_ANCESTORS: usize = 32;
+    let parent = |&pid: &u32| Some(with_parent(pid).ok()??.1).filter(|&parent| parent > 1);
+    let mut ancestors = std::iter::successors(Some(pid), parent).skip(1).take(MAX_ANCESTORS);
+    Ok(job_in_environment(pid)?.or_else(|| ancestors.find_map(|it| job_in_environment(it).ok()?)))
+}
+
+fn job_in_environment(pid: u32) -> std::io::Result<Option<rankfs_proto::load::Tag>> {
     let mut environment = Vec::with_capacity(16 << 10);
     std::io::Read::read_to_end(&mut fs::File::open(path(pid, "environ"))?, &mut environment)?;
     let variables: Vec<_> = environment.split(|&byte| byte == 0).collect();

@@ -1,13 +1,13 @@
 //! The stored rank map, for checks and backups. No monitor may be running while it is put back.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rankfs_proto::{
     control::{MAP_OBJECT, RankMap},
     ids::Generation,
     token::ClusterKey,
 };
-use rankfs_store::{SharedStore, StoreError, create_exactly};
+use rankfs_store::{Guard, SharedStore, StoreError, create_exactly};
 
 pub use crate::record::Record;
 use crate::{
@@ -71,4 +71,28 @@ pub async fn restore_map(
     created.map_err(|error| format!("cannot create the rank map: {error}"))?;
     let copied = second_copy::keep(store, None, &record).await;
     copied.map_err(|error| format!("cannot create `{}`: {error}", second_copy::OBJECT))
+}
+
+pub fn is_part_of_the_map(object: &str) -> bool {
+    [MAP_OBJECT, second_copy::OBJECT].contains(&object) || object.starts_with(second_copy::SEQUELS)
+}
+
+/// For the map from before a restore, once that has been undone. Whoever remembers a map of that restore, whose last known
+/// version is `since`, must take this one for newer, and so learn that its generation has gone. A damaged one stays as it is.
+pub async fn raise_map(store: &SharedStore, since: u64, revoked: BTreeSet<String>) -> Result<(), String> {
+    /// Far more than a record's version runs ahead of its map's, and far less than a generation has.
+    const LEAP: u64 = 1 << 32;
+    let (bytes, Guard { epoch, position }) = match store.load(MAP_OBJECT).await {
+        Err(StoreError::Missing) => return Ok(()),
+        loaded => loaded.map_err(|error| format!("cannot read the rank map: {error}"))?,
+    };
+    let Ok(mut record) = Record::decode(&bytes) else { return Ok(()) };
+    record.version = since.max(record.version) + LEAP;
+    let map = Arc::make_mut(&mut record.map);
+    map.version = record.version;
+    map.revoked.extend(revoked);
+    let swapped = store.swap(MAP_OBJECT, Guard { epoch, position }, record.encode()).await;
+    swapped.map_err(|error| format!("cannot write the rank map: {error}"))?;
+    let copied = second_copy::keep(store, None, &record).await;
+    copied.map_err(|error| format!("cannot write `{}`: {error}", second_copy::OBJECT))
 }

@@ -29,6 +29,7 @@ mod sealed;
 mod serve;
 mod snapshots;
 mod stop;
+mod whereabouts;
 
 use std::{
     io,
@@ -52,6 +53,7 @@ use rankfs_proto::{
 pub use sealed::control::{remove_sealed, seal, seal_report};
 pub use stop::{State, state};
 use tokio::sync::oneshot;
+pub use whereabouts::{Whereabouts, whereabouts};
 
 use crate::{
     callers::kills,

@@ -2,8 +2,9 @@
 
 use rankfs_fuse::{Config, MountOption, Staffing};
 
-/// These are for mount(8).
-const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser";
+/// These are for mount(8), or tune what only a local file system has.
+const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser owner noowner group nogroup comment \
+    lazytime nolazytime iversion noiversion norelatime nostrictatime nomand silent loud symfollow";
 
 /// Whose times of access a mount's reads move.
 #[derive(Clone, Copy)]
@@ -94,11 +95,10 @@ impl Options {
             ("sealed", "") => self.sealed = true,
             ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),
-            (name, _) if name.starts_with("x-") || IGNORED.split(' ').any(|ignored| ignored == name) => {}
+            (name, _)
+                if name.to_lowercase().starts_with("x-")
+                    || IGNORED.split(' ').any(|ignored| ignored == name) => {}
             ("", "") => {}
-            ("remount", "") => {
-                return Err("a mount's options cannot change: unmount it and mount again".into());
-            }
             _ => {
                 let unknown = || format!("unknown mount option {option:?}: see `rankfs mount --help`");
                 let (flag, opposite) = flag(option).ok_or_else(unknown)?;
@@ -192,9 +192,9 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
         "nosuid" => (NoSuid, Suid),
         "exec" => (Exec, NoExec),
         "noexec" => (NoExec, Exec),
-        "atime" | "relatime" => (Atime, NoAtime),
+        "atime" | "relatime" | "strictatime" => (Atime, NoAtime),
         "noatime" => (NoAtime, Atime),
-        "sync" => (Sync, Async),
+        "sync" | "dirsync" => (Sync, Async),
         "async" => (Async, Sync),
         _ => return None,
     })

@@ -2,12 +2,13 @@
 
 use std::{
     fs, io,
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use rankfs_proto::{RankId, ids::MAX_RANKS};
 use rankfs_store::{Pools, SetupError, StoreConfig, replace_file};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -44,12 +45,16 @@ pub struct ClusterConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// The cache of table blocks.
+    #[serde(deserialize_with = "size")]
     pub cache_bytes: Option<usize>,
     /// How much is gathered in memory before it is packed into a sorted run.
+    #[serde(deserialize_with = "size")]
     pub memtable_bytes: Option<usize>,
     /// How much journal is written between checkpoints.
+    #[serde(deserialize_with = "size")]
     pub checkpoint_bytes: Option<usize>,
     /// The size of one journal object.
+    #[serde(deserialize_with = "size")]
     pub segment_bytes: Option<usize>,
     // Off by default, since a takeover then has ever more to replay. It gains only a long journal to measure, so
     // turn it on for nothing else. The database's `Tuning` has the figures. See journals 07 and 33.
@@ -165,6 +170,50 @@ impl Tuning {
 }
 
 fn is_address(text: &str) -> bool {
-    text.rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0))
+    let is_name = |host: &str| {
+        let is_label = |it: &str| {
+            !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+        };
+        let is_a_mistyped_number = host.bytes().all(|it| it.is_ascii_digit() || it == b'.');
+        !is_a_mistyped_number && host.strip_suffix('.').unwrap_or(host).split('.').all(is_label)
+    };
+    text.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<u16>().is_ok_and(|port| port != 0)
+            && (is_name(host) || text.parse::<SocketAddr>().is_ok())
+    })
+}
+
+/// A number of bytes, or a text such as "4GiB" or "4G".
+fn size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Error> {
+    let bytes = match toml::Value::deserialize(from)? {
+        toml::Value::Integer(bytes) => bytes.try_into().ok(),
+        toml::Value::String(text) => {
+            let (number, unit) =
+                text.split_at(text.find(|it: char| !it.is_ascii_digit()).unwrap_or(text.len()));
+            let unit = unit.trim().to_ascii_uppercase();
+            let power = ["", "K", "M", "G", "T"].iter().position(|it| *it == unit.trim_end_matches("IB"));
+            power
+                .zip(number.parse::<usize>().ok())
+                .and_then(|(power, number)| number.checked_mul(1 << (10 * power)))
+        }
+        _ => None,
+    };
+    bytes.map(Some).ok_or(D::Error::custom(
+        "give a number of bytes, or a whole number of KiB, MiB, GiB or TiB in quotes",
+    ))
+}
+
+#[test]
+fn an_address_has_a_host_that_could_be_found() {
+    assert!(["a:1", "node-1.example.org.:7000", "0.0.0.0:80", "[::1]:7000"].into_iter().all(is_address));
+    let wrong =
+        ["http://127.0.0.1:7080", " b:7000", "a,b:7000", ":7000", "a:0", "*:80", "10.0.1:7000", "me@a:1"];
+    assert!(!wrong.into_iter().any(is_address));
+}
+
+#[test]
+fn a_size_may_have_a_binary_unit() {
+    let read = |text: &str| toml::from_str::<Tuning>(&format!("cache_bytes = {text}")).ok()?.cache_bytes;
+    assert_eq!(["4294967296", "'4GiB'", "'4 g'", "'4096M'"].map(read), [Some(4 << 30); 4]);
+    assert_eq!(["'4GB'", "'1.5G'", "-1", "'G'"].map(read), [None; 4]);
 }

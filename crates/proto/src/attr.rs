@@ -46,7 +46,8 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`] or [`SUPERSEDED`].
+    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`] or [`SUPERSEDED`]. A directory
+    /// has [when it was moved](Core::moved_at) here.
     pub rdev: u32,
     /// Zero for a directory.
     pub size: u64,
@@ -78,6 +79,12 @@ impl Core {
 
     pub fn is_expired(&self) -> bool {
         (self.kind, self.rdev) == (Kind::File, EXPIRED)
+    }
+
+    /// When a directory last changed parents, in seconds since 1970 and rounded up. Its times do not keep that, and the files
+    /// below it show nothing of it, so a purge could not otherwise tell that they have only just arrived.
+    pub fn moved_at(&self) -> Option<i64> {
+        (self.kind == Kind::Directory && self.rdev != 0).then_some(self.rdev.into())
     }
 
     /// Without the marks that other kinds of inode keep in that field.

@@ -79,7 +79,7 @@ impl SnapshotList {
 /// Whether an administrator may give this name. It must be fit for a mount's options, and for an entry of `.snap`.
 pub fn is_valid_name(name: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:".contains(&byte))
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:+".contains(&byte))
         && !matches!(name, "." | "..")
         && !name.starts_with(SCHEDULED_PREFIX)
 }
@@ -89,6 +89,6 @@ pub fn count_like<'a>(name: &str, snapshots: impl IntoIterator<Item = &'a Snapsh
     snapshots.into_iter().filter(|it| it.is_needed_by_backups() == is_for_backups(name)).count()
 }
 
-fn is_for_backups(name: &str) -> bool {
+pub fn is_for_backups(name: &str) -> bool {
     name.starts_with(BACKUP_PREFIX) || name == RESTORED
 }

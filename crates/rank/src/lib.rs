@@ -63,7 +63,7 @@ pub use accounts::MemoryLimits;
 pub use deposits::{
     Deposits,
     document::{
-        Deposited, Document as DepositsDocument, discard as discard_deposits,
+        Deposited, Document as DepositsDocument, PREFIX as DEPOSIT_OBJECTS, discard as discard_deposits,
         find_damage as find_damaged_deposits, object_of as deposits_object, replace as replace_deposits,
         replace_all as replace_all_deposits,
     },

@@ -156,6 +156,10 @@ impl Pools {
         block_on(persist(metadata, || metadata.delete(LABEL))).map_err(wrong)
     }
 
+    pub fn is_metadata_closed(&self, metadata: &SharedStore) -> bool {
+        block_on(metadata.guard(LABEL)) == Err(StoreError::Missing)
+    }
+
     pub fn reopen_metadata(&self, metadata: &SharedStore) -> Result<(), SetupError> {
         block_on(self.labels()[0].write(metadata)).map_err(wrong)
     }

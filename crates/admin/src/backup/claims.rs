@@ -18,7 +18,7 @@ type Claim = (Places, u64);
 
 /// Its outcome is one of these. The restore may have replaced the file system.
 const CONFIRMED: u8 = 1;
-/// The restore has erased nothing, and never will.
+/// The restore has erased nothing and never will, or it has been undone.
 const ABANDONED: u8 = 2;
 const TRIES: u32 = 8;
 
@@ -44,6 +44,25 @@ pub async fn confirm(data: &SharedStore, generation: Generation) -> Result<()> {
         Some(CONFIRMED) => Ok(()),
         _ => bail!("a server has been at work meanwhile, so nothing was erased: stop it, and restore again"),
     }
+}
+
+/// For the file system of generation `own`, which has been put back and must be able to free what later restores have sealed.
+/// Returns the last generation that has been claimed.
+pub async fn take_back_after(data: &SharedStore, own: Generation) -> Result<Generation> {
+    let mut last = own;
+    for generation in own.0 + 1..=Generation::LAST.0 {
+        let name = object(generation);
+        let (claim, guard) = match data.load(&name).await {
+            Err(StoreError::Missing | StoreError::Damaged(_)) => continue,
+            loaded => loaded.context("cannot read the data pool")?,
+        };
+        last = Generation(generation);
+        if let Ok((_, [CONFIRMED])) = postcard::take_from_bytes::<Claim>(&claim) {
+            let abandoned = [&claim[..claim.len() - 1], &[ABANDONED]].concat();
+            data.swap(&name, guard, abandoned.into()).await.context("cannot write to the data pool")?;
+        }
+    }
+    Ok(last)
 }
 
 /// Gives the claim this outcome unless it has one, and returns the one that it has. None if there is no sound claim.

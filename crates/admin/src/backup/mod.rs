@@ -10,6 +10,7 @@ mod home;
 mod index;
 mod named;
 pub(crate) mod orphans;
+pub(crate) mod replaced;
 mod restore;
 mod retention;
 
@@ -44,7 +45,8 @@ pub use self::{
     claims::without_abandoned_restores,
     home::update_home,
     index::Index as BackupIndex,
-    restore::{Contents, Restored, restore},
+    replaced::undo_restore,
+    restore::{Contents, Present, Restored, restore},
 };
 pub(crate) use self::{copies::Copies, restore::is_listening};
 use self::{

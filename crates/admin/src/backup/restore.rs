@@ -22,7 +22,14 @@ use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, tok
 use rankfs_rank::{Ledger, replace_all_deposits};
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
-use super::{claims, folder::Folder, home, in_parallel, index::Index, named::Named};
+use super::{
+    claims,
+    folder::Folder,
+    home, in_parallel,
+    index::Index,
+    named::Named,
+    replaced::{self, Replaced},
+};
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     repair::silence::{self, Then},
@@ -38,16 +45,23 @@ pub enum Contents {
     MayBeLost,
 }
 
+/// What becomes of the file system that the metadata pool has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Present {
+    Keep,
+    Erase,
+}
+
 pub struct Restored {
     pub snapshot: Snapshot,
     pub ranks: usize,
+    pub can_be_undone: bool,
 }
 
 /// Restores the folder's backup of this snapshot, or else its latest.
 ///
-/// Replaces all that the metadata pool holds, unless the backup is unsound or `may_replace`, which is asked only if the
-/// pool has a file system, says no. If it is interrupted once it has begun to erase, the cluster does not start
-/// until it has been run again.
+/// Replaces all that the metadata pool holds, unless the backup is unsound, or what is to be [kept](replaced) cannot be.
+/// If it is interrupted once it has begun to erase, the cluster does not start until it has been run again.
 ///
 /// It blocks the thread, which must not be one that runs async tasks.
 pub fn restore(
@@ -55,7 +69,7 @@ pub fn restore(
     path: &Path,
     snapshot: Option<&str>,
     contents: Contents,
-    may_replace: impl FnOnce() -> Result<()>,
+    present: Present,
 ) -> Result<Restored> {
     let config = ClusterConfig::load(dir)?;
     let (mut index, folder) = Folder::open_to_read(path)
@@ -74,15 +88,17 @@ pub fn restore(
     let objects = index.objects.iter().collect_vec();
     in_parallel("checking", &objects, |(name, hash)| folder.read_object(name, **hash).map(drop))?;
     in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, Look::AtTheEnd, contents))?;
-    if block_on(store.guard(MAP_OBJECT)) != Err(StoreError::Missing) {
-        may_replace()?;
-    }
-    // Verifying and asking may have taken hours.
+    let keeps = present == Present::Keep && replaced::has_a_file_system(&pools, &store)?;
+    let kept = keeps.then(|| Replaced::copy(&store)).transpose().context(
+        "nothing was erased, since the present file system cannot be kept. Give --yes to lose every change since the backup",
+    )?;
+    let unused = Unused(kept.as_ref(), &store);
+    // Verifying and copying may have taken hours.
     ensure_stopped(&config, &store)?;
     let _held = pools.hold_deletions()?;
     // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
-    let present = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
-    index.map.revoked = block_on(revocations::remember(&data, present.chain(index.map.revoked.clone())))?;
+    let revoked = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
+    index.map.revoked = block_on(revocations::remember(&data, revoked.chain(index.map.revoked.clone())))?;
     block_on(claims::make(&data, generation, pools.places()))?;
 
     let epoch = generation.first_epoch();
@@ -97,7 +113,12 @@ pub fn restore(
     let left_over = left_over.context("cannot list the data pool")?;
     // So may sealing, and until now the cluster could be started.
     ensure_stopped(&config, &store)?;
+    kept.iter().try_for_each(|kept| kept.finish(&store))?;
     block_on(claims::confirm(&data, generation))?;
+    std::mem::forget(unused);
+    if present == Present::Erase {
+        replaced::discard_all(&store)?;
+    }
     pools.close_metadata(&store)?;
     block_on(store.delete(MAP_OBJECT))?;
     block_on(erase_ranks(&store))?;
@@ -116,7 +137,16 @@ pub fn restore(
         "another restore has begun meanwhile: let it end, and run one of them again"
     );
     pools.reopen_metadata(&store)?;
-    Ok(Restored { snapshot: index.snapshot, ranks })
+    Ok(Restored { snapshot: index.snapshot, ranks, can_be_undone: keeps })
+}
+
+/// Discards the copy of a restore that fails before it has erased anything.
+struct Unused<'a>(Option<&'a Replaced>, &'a SharedStore);
+
+impl Drop for Unused<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|kept| _ = kept.discard(self.1));
+    }
 }
 
 pub fn is_listening(address: &str) -> bool {
@@ -125,7 +155,7 @@ pub fn is_listening(address: &str) -> bool {
 }
 
 /// A holder goes on without monitors, and would go on freeing blocks.
-fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
+pub(super) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
     if let Some(monitor) = config.monitors.iter().find(|it| is_listening(it)) {
         bail!("the monitor at {monitor} is running: stop every monitor, server and mount first");
     }

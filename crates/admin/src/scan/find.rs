@@ -19,7 +19,7 @@ pub struct Filter {
     /// Neither read nor written.
     pub unused_for: Option<Duration>,
     pub unmodified_for: Option<Duration>,
-    /// By the ctime, which no program can set back.
+    /// By the ctime and by the moves of the directories above it, none of which a program can set back.
     pub unchanged_for: Option<Duration>,
     pub larger_than: Option<u64>,
     pub smaller_than: Option<u64>,
@@ -59,16 +59,21 @@ pub async fn find(
     emit: impl Fn(Vec<Vec<u8>>) -> Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
     with_scan(client, Unapplied::Apply, move |scan| {
-        search.run(scan, |paths: &mut Vec<_>, _, _, places| paths.extend(places.iter().map(path_of)), emit)
+        search.run(
+            scan,
+            |paths: &mut Vec<_>, _, _, places| paths.extend(places.iter().map(|it| search.path_of(it))),
+            emit,
+        )
     })
     .await
 }
 
-pub(super) fn path_of(place: &Sighting) -> Vec<u8> {
-    [&place.path[..], b"/", &place.name].concat()
-}
-
 impl Search {
+    /// As it is printed.
+    pub(super) fn path_of(&self, place: &Sighting) -> Vec<u8> {
+        [&self.top.show(&place.path)[..], b"/", &place.name].concat()
+    }
+
     pub(super) fn unused_since(&self) -> Option<Timestamp> {
         let age = self.filter.unused_for?;
         let seconds = self.began.seconds.saturating_sub_unsigned(age.as_secs());
@@ -88,11 +93,21 @@ impl Search {
             path: tree.path(*dir),
             name: name.clone(),
         };
+        let unchanged_for = self.filter.unchanged_for.filter(|age| !age.is_zero());
+        let moves = unchanged_for.map(|_| tree.last_moves()).transpose()?;
+        let has_just_arrived = |name: &Named<_>| {
+            let moved_at = moves.as_ref().and_then(|moves| moves[name.dir as usize]);
+            moved_at
+                .zip(unchanged_for)
+                .is_some_and(|(at, age)| self.began.seconds < at.saturating_add_unsigned(age.as_secs()))
+        };
         tree.files(
             |dir, name| (dir.rank, Name::new(name)),
             |state, file| {
                 let counts = file.counts()?;
-                if self.filter.passes(self.began, &file.inode.core, &counts) {
+                if self.filter.passes(self.began, &file.inode.core, &counts)
+                    && !file.names.iter().any(has_just_arrived)
+                {
                     visit(state, &file, counts, &Vec::from_iter(file.names.iter().map(sighting)));
                 }
                 Ok(())

@@ -26,11 +26,7 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Scan, Unapplied,
-    find::{Search, path_of},
-    with_scan,
-};
+use super::{Scan, Unapplied, find::Search, with_scan};
 use crate::live_ranks::LiveRanks;
 
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(50);
@@ -92,7 +88,11 @@ impl Removal {
             |by_rank: &mut BTreeMap<RankId, Vec<Proposal>>, file, counts, places| {
                 let proposals =
                     doom(file.handle.ino, file.inode, counts, places).zip(places).map(|(doomed, place)| {
-                        Proposal { doomed, path: path_of(place), former_ranks: file.inode.came_from.to_vec() }
+                        Proposal {
+                            doomed,
+                            path: self.search.path_of(place),
+                            former_ranks: file.inode.came_from.to_vec(),
+                        }
                     });
                 by_rank.entry(file.handle.rank).or_default().extend(proposals);
             },

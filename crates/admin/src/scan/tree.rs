@@ -19,27 +19,40 @@ use super::{HEAD_BYTES, Piece, Reach, Scan, number_in};
 #[derive(Clone)]
 pub struct Top {
     ino: Ino,
+    /// The latest [move](rankfs_proto::Core::moved_at) of it or of a directory above it.
+    moved_at: Option<i64>,
     /// With a slash before each name. The root's is empty.
     path: Vec<u8>,
+    /// What stands for `path` in all that is printed.
+    shown: Option<Vec<u8>>,
 }
 
 impl Top {
+    pub fn shown_as(self, path: &[u8]) -> Top {
+        Top { shown: Some(path.strip_suffix(b"/").unwrap_or(path).to_vec()), ..self }
+    }
+
+    /// For a path from the root that lies in this tree.
+    pub(super) fn show(&self, path: &[u8]) -> Vec<u8> {
+        [self.shown.as_ref().unwrap_or(&self.path), &path[self.path.len()..]].concat()
+    }
+
     /// It follows no symbolic link, or whoever owns one could aim a removal at somebody else's tree.
     pub async fn at(paths: &Paths, given: &[u8]) -> Result<Top> {
         ensure!(!given.is_empty(), "the path is empty");
-        let (mut dir, mut path) = (Handle::ROOT, Vec::new());
+        let (mut dir, mut path, mut moved_at) = (Handle::ROOT, Vec::new(), None);
         for name in given.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
             ensure!(name != b"..", "give the path without `..`");
             path.extend([b"/", name].concat());
             let shown = path.escape_ascii().to_string();
             let step = paths.client().step(paths.caller(), dir, name).await;
-            let Entry { handle, kind } =
-                step.with_context(|| format!("{shown}, from the root of the file system"))?.entry;
+            let step = step.with_context(|| format!("{shown}, from the root of the file system"))?;
+            let Entry { handle, kind } = step.entry;
             ensure!(kind != Kind::Symlink, "{shown} is a symbolic link: give the path that it leads to");
             ensure!(kind == Kind::Directory, "{shown}: {}", Errno::NotDirectory);
-            dir = handle;
+            (dir, moved_at) = (handle, moved_at.max(step.core.moved_at()));
         }
-        Ok(Top { ino: dir.ino, path })
+        Ok(Top { ino: dir.ino, moved_at, path, shown: None })
     }
 }
 
@@ -141,6 +154,50 @@ impl<'a> Tree<'a> {
             path.extend_from_slice(&self.directories[dir as usize].name);
         }
         path
+    }
+
+    /// For each directory, the latest [move](rankfs_proto::Core::moved_at) of it or of one above it.
+    pub fn last_moves(&self) -> Result<Vec<Option<i64>>> {
+        let pieces = self
+            .directories
+            .iter()
+            .map(|dir| self.scan.piece_of(dir.ino))
+            .sorted_unstable()
+            .dedup()
+            .collect_vec();
+        self.scan.announce("directories", pieces.len());
+        let moved_in = |piece| {
+            let (mut moved, mut is_sound) = (Vec::new(), true);
+            self.scan.read(piece, |_, rows| {
+                rows.visit(|_, key, value| {
+                    if let Some(Key::Inode(ino)) = Key::decode(key)
+                        && let Some(&number) = self.numbers.get(&ino)
+                    {
+                        match decode(value) {
+                            Some(Place::Here(inode)) => moved.push((number, inode.core.moved_at())),
+                            place => is_sound &= place.is_some(),
+                        }
+                    }
+                })
+            })?;
+            ensure!(is_sound, UNREADABLE);
+            Ok(moved)
+        };
+        let mut moves = vec![None; self.directories.len()];
+        moves[0] = self.top.moved_at;
+        for (number, at) in
+            pieces.into_par_iter().map(moved_in).collect::<Result<Vec<_>>>()?.into_iter().flatten()
+        {
+            moves[number as usize] = at.max(moves[number as usize]);
+        }
+        for (number, dir) in self.directories.iter().enumerate() {
+            moves[number] = moves[number].max(moves[dir.parent as usize]);
+        }
+        Ok(moves)
+    }
+
+    pub fn shown_path(&self, dir: DirNo) -> Vec<u8> {
+        self.top.show(&self.path(dir))
     }
 
     /// Visits each file once, on many threads. Each piece begins with an `S` of its own, and hands that to `finish`.

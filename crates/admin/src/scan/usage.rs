@@ -57,7 +57,8 @@ pub async fn usage(client: &Client, top: Top, depth: u32) -> Result<Usage> {
         let (mut usage, mut counted_in) = (Usage::default(), Vec::<DirNo>::new());
         for (number, dir) in (0..).zip(&tree.directories) {
             if dir.depth <= depth {
-                let path = Some(tree.path(number)).filter(|path| !path.is_empty()).unwrap_or(b"/".into());
+                let path =
+                    Some(tree.shown_path(number)).filter(|path| !path.is_empty()).unwrap_or(b"/".into());
                 usage.subtrees.push(Subtree { path, sum: Sum::default(), directories: 0 });
             }
             let subtree = if dir.depth <= depth { number } else { counted_in[dir.parent as usize] };

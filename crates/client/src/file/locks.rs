@@ -252,6 +252,12 @@ impl File {
         Ok(self.inode.shared.client.test_other_clients(&self.caller, self.inode.handle, lock).await?)
     }
 
+    /// Whether a lock that a test has found is this client's.
+    pub fn is_held_here(&self, lock: FileLock) -> bool {
+        let table = self.inode.locks.table.lock();
+        table.held.iter().any(|(held, _)| held.pid == lock.pid && held.overlaps(&lock))
+    }
+
     /// The mode of the first record lock that this one's owner has in its range.
     pub fn owners_mode(&self, range: FileLock) -> Option<LockMode> {
         self.inode.locks.table.lock().held.within(range).next().map(|(held, _)| held.mode)

@@ -29,6 +29,10 @@ impl Mounted {
         String::from_utf8_lossy(&self.device).into_owned()
     }
 
+    pub fn is_on(&self, major: u32, minor: u32) -> bool {
+        self.device == format!("{major}:{minor}").as_bytes()
+    }
+
     /// From here, for a path from the mount's top. None if this is a bind of another part.
     pub(crate) fn way_to(&self, path: &Path) -> Option<PathBuf> {
         Some(Path::new(".").join(Path::new("/").join(path).strip_prefix(&self.root).ok()?))
@@ -85,8 +89,7 @@ pub fn is_mounted(path: &Path) -> bool {
 /// Whether this path exists, and leads into a mount of rankfs.
 pub fn is_in_a_mount(path: &Path) -> bool {
     let Ok(device) = fs::metadata(path).map(|found| found.dev()) else { return false };
-    let device = format!("{}:{}", major(device), minor(device));
-    mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.device == device.as_bytes()))
+    mounted().is_ok_and(|mounts| mounts.iter().any(|mount| mount.is_on(major(device), minor(device))))
 }
 
 /// Detaches a mount at once. Its process ends when the last open file is closed. If none is open, this may wait for that.

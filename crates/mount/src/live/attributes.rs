@@ -196,6 +196,9 @@ impl Call {
         if *name == *QUOTAS.as_bytes() {
             return Ok(Xattr { bytes: self.quota_report(id).await?, room });
         }
+        if *name == *crate::whereabouts::WHEREABOUTS.as_bytes() {
+            return Ok(Xattr { bytes: self.whereabouts(id)?, room });
+        }
         if *name == *control::SEAL.as_bytes() {
             return Ok(Xattr { bytes: self.seal_report(id)?, room });
         }

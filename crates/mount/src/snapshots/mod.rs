@@ -33,7 +33,7 @@ const NAME: &[u8] = b".snap";
 pub struct Past {
     is_shown: bool,
     /// The directory of the file system that appears at the mount point.
-    root: String,
+    pub root: String,
     clients: Arc<Clients>,
     nodes: Mutex<Nodes>,
     numbers: Mutex<Numbers>,

@@ -6,7 +6,7 @@ use rankfs_client::Client;
 use rankfs_fuse::{INodeNo, ReplyEntry};
 use rankfs_proto::{
     Attr, Core, Errno, Kind, Name,
-    access::EXECUTE,
+    access::{EXECUTE, READ},
     ops::{self, Query},
     snapshot::{Snapshot, SnapshotId, SnapshotRequest},
 };
@@ -77,7 +77,7 @@ impl Call {
         Err(failure)
     }
 
-    fn path_to(&self, mut dir: INodeNo) -> Option<Vec<Name>> {
+    pub(crate) fn path_to(&self, mut dir: INodeNo) -> Option<Vec<Name>> {
         let mut path = Vec::new();
         while dir != INodeNo::ROOT {
             path.push(self.mount.kernel.true_name(dir).filter(|_| path.len() < MAX_DEPTH)?);
@@ -88,9 +88,15 @@ impl Call {
     }
 
     /// Oldest first. It is never cached, since a name can be given to another snapshot.
+    ///
+    /// Backups' are only for a caller who may read everything anyway. A site that takes backups has not chosen to let users read
+    /// what has been closed to them since.
     pub(super) async fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        let reads_all = self.mount.client.may(&self.caller, READ, &Core::new(Kind::File, 0)).is_ok();
         match self.mount.client.query(0, Query::Snapshots(SnapshotRequest::List)).await? {
-            ops::Answer::Snapshots(list) => Ok(list.snapshots),
+            ops::Answer::Snapshots(list) => {
+                Ok(list.snapshots.into_iter().filter(|it| reads_all || !it.is_needed_by_backups()).collect())
+            }
             _ => Err(Errno::Io),
         }
     }

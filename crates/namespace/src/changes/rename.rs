@@ -193,6 +193,9 @@ fn arrive(view: &mut View, mut node: Node, from: &Node, dir: &Node, name: &Name)
         // Casting shadows for the other half of an exchange may have changed it.
         node = view.node(node.handle())?;
         node.directory_mut()?.name = name.clone();
+        if from.ino != dir.ino {
+            node.inode.core.rdev = (view.time.seconds + 1).clamp(1, u32::MAX.into()) as u32;
+        }
         view.carry_trees(&mut node, from, dir)?;
         shadows::settle(view, &mut node, dir.handle())?;
     } else {

@@ -27,12 +27,10 @@ impl View<'_> {
         self.move_if_small(file, to).map(drop)
     }
 
-    /// A popular file follows the directory where it was made, however many names it has. The jobs that link
-    /// it are likely to be near there, and would otherwise keep the old rank busy.
+    /// A file with several names follows the directory where it was made. The jobs that link it are likely to be near there,
+    /// and would otherwise keep the old rank busy.
     pub fn move_with_directory(&mut self, file: &mut Node, dir: Ino, to: RankId) -> Step<()> {
-        if file.inode.parent == dir
-            && self.stored_counts(file.handle())?.is_of_a_popular_file(file.is_directory())
-        {
+        if file.inode.parent == dir && !self.stored_counts(file.handle())?.are_steady(file.is_directory()) {
             mark!("rank: moves a popular file with its directory");
             return self.move_if_small(file, to).map(drop);
         }

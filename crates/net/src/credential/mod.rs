@@ -51,7 +51,9 @@ pub enum CredentialError {
     Missing(PathBuf),
     #[error("{0} already exists, and a credential's name is never reused: choose another")]
     Exists(PathBuf),
-    #[error("\"{0}\" cannot name a credential: use up to 64 letters, digits, '-' and '_'")]
+    #[error(
+        "\"{0}\" cannot name a credential: use up to 64 letters, digits, '-', '_' and '.', with no '.' first"
+    )]
     BadName(String),
     #[error("{0} lacks the authority's key: use the folder that `rankfs init` or `rankfs up` made")]
     NoAuthority(PathBuf),
@@ -191,11 +193,12 @@ fn authority_paths(dir: &Path) -> (PathBuf, PathBuf) {
 }
 
 fn credential_path(dir: &Path, name: &str) -> Result<PathBuf, CredentialError> {
-    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+        && !name.starts_with('.');
     if !plain || !(1..=64).contains(&name.len()) || name == AUTHORITY {
         return Err(CredentialError::BadName(name.to_owned()));
     }
-    Ok(dir.join("credentials").join(name).with_extension("pem"))
+    Ok(dir.join("credentials").join(format!("{name}.pem")))
 }
 
 fn read(path: &Path) -> Result<String, CredentialError> {

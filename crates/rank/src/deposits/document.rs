@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{accounts::Tenant, ledger::CarriedStep};
 
 const FORMAT: u8 = 1;
-const PREFIX: &str = "deposits.";
+pub const PREFIX: &str = "deposits.";
 /// Limited credentials are not trusted to leave room for others. Beside the others' room they get half as much together, and each an eighth.
 const LIMITED_SHARE: usize = 2;
 const SHARE_OF_EACH_LIMITED: usize = 8;

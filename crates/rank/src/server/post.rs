@@ -94,8 +94,10 @@ impl Post {
     }
 
     pub fn obey(&mut self, now: Instant, id: &ServerId, orders: &Orders, out: &mut Out) {
-        // A restore has replaced all that this server has read, or holds.
-        if orders.map.generation() > self.map.generation() {
+        // A restore, or its undoing, has replaced all that this server has read, or holds.
+        let is_undone =
+            orders.map.generation() < self.map.generation() && orders.map.version > self.map.version;
+        if orders.map.generation() > self.map.generation() || is_undone {
             self.leave(out);
             self.reached = None;
         }

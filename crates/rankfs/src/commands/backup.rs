@@ -5,18 +5,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rankfs_admin::{
     backup::{self, Copied, back_up},
     output::say,
 };
 use rankfs_proto::snapshot::MAX_SNAPSHOTS;
 
-use super::{session, snapshot};
+use super::{session, snapshot, typed_path};
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Files' contents are not copied. The backup takes a snapshot, which keeps them in the data pool: do not remove it.\n\
+    after_help = "Files' contents are not copied. The backup takes a snapshot, which keeps them in the data pool.\n\
     A later backup to the same folder copies only what has changed. The folder gives up its oldest backups, and their snapshots, by itself."
 )]
 pub struct Args {
@@ -37,6 +37,8 @@ pub async fn run(dir: &Path, Args { folder, keep, list }: Args) -> Result<()> {
         ensure!(!backups.is_empty(), "{} has no finished backup", folder.display());
         return say(snapshot::as_table(&backups));
     }
+    typed_path::refuse_own_mounts(dir, &folder)
+        .with_context(|| format!("cannot back up to {}", folder.display()))?;
     session::as_admin(dir, async |paths| {
         let Copied { ranks, kept, bytes, spared } =
             back_up(dir, paths.client(), &folder, keep.and_then(NonZeroU16::new)).await?;

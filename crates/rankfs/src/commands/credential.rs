@@ -5,7 +5,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rankfs_admin::{
     Admin,
@@ -18,7 +18,7 @@ use rankfs_net::{Authority, ClusterConfig, DAY, Issued};
 use rankfs_proto::{Identity, Role, control::Action};
 use rankfs_store::StoreConfig;
 
-use super::Format;
+use super::{Format, typed_path};
 
 /// Only a client's credential ends. Any other comes with a key to both pools, which no end would take away.
 const DEFAULT_DAYS: u32 = 3650;
@@ -36,7 +36,7 @@ pub enum Args {
 
 #[derive(clap::Args)]
 pub struct Issue {
-    /// Unique for ever; letters, digits, '-' and '_'
+    /// Unique for ever; letters, digits, '-', '_' and '.'
     name: String,
     #[arg(long, default_value = "client", value_parser = role_parser())]
     role: Role,
@@ -44,8 +44,8 @@ pub struct Issue {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Confine a client to this directory of the file system
-    #[arg(long, value_parser = plain_path)]
-    path: Option<String>,
+    #[arg(long)]
+    path: Option<PathBuf>,
     // Off by default, because most nodes run jobs that write. With it, a stolen credential can change nothing. That
     // is no gain in speed, and none was measured. Turn it on for nodes that only read. See journal 27.
     /// Let a client change nothing
@@ -58,7 +58,7 @@ pub struct Issue {
     #[arg(long)]
     root_squash: bool,
     /// End a client's credential after this many days [default: 3650]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=36_500))]
+    #[arg(long, value_name = "N", value_parser = days)]
     days: Option<u32>,
     /// A Ceph user that was made for this client, if Ceph's admin key is not here to make one with
     #[arg(long, value_name = "NAME", requires = "data_keyring")]
@@ -68,29 +68,45 @@ pub struct Issue {
     data_keyring: Option<PathBuf>,
 }
 
+fn days(text: &str) -> Result<u32> {
+    let length = text.parse().map(|days| DAY * days).or_else(|_| super::values::age(text))?;
+    let days = length.as_secs() / DAY.as_secs();
+    ensure!((1..=36_500).contains(&days) && DAY * days as u32 == length, "give 1 to 36500 whole days");
+    Ok(days as u32)
+}
+
 fn role_parser() -> impl TypedValueParser<Value = Role> {
     PossibleValuesParser::new(Role::ALL.map(Role::name))
         .try_map(|name| Role::ALL.into_iter().find(|role| role.name() == name).ok_or("no such role"))
 }
 
-fn plain_path(path: &str) -> Result<String> {
-    let plain = path.starts_with('/') && !path.split('/').any(|part| matches!(part, "." | ".."));
+async fn plain_path(dir: &Path, typed: &Path) -> Result<String> {
+    let path = String::from_utf8(typed_path::resolve_alone(dir, "admin", typed).await?)?;
+    let plain = !path.split('/').any(|part| matches!(part, "." | ".."));
     ensure!(plain, "write it from the root of the file system, without `.` or `..`");
-    Ok(path.to_owned())
+    Ok(path)
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     match args {
-        Args::Issue(args) => issue(dir, args),
+        Args::Issue(args) => issue(dir, args).await,
         Args::List(format) => list(dir, format).await,
         Args::Revoke { name } => revoke(dir, name).await,
     }
 }
 
-fn issue(dir: &Path, args: Issue) -> Result<()> {
+async fn issue(dir: &Path, args: Issue) -> Result<()> {
     let Issue { name, role, out, path, read_only, root_squash, days, data_user, data_keyring } = args;
     let limited = path.is_some() || read_only || root_squash || days.is_some() || data_user.is_some();
     ensure!(role == Role::Client || !limited, "only a client's credential can be limited");
+    let path = match path {
+        Some(typed) => Some(
+            plain_path(dir, &typed)
+                .await
+                .with_context(|| format!("cannot confine it to {}", typed.display()))?,
+        ),
+        None => None,
+    };
     let out = out.unwrap_or_else(|| name.clone().into());
     let identity = Identity { role, name, path, read_only, root_squash, host: None };
     let end = (role == Role::Client).then(|| SystemTime::now() + DAY * days.unwrap_or(DEFAULT_DAYS));

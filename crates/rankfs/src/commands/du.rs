@@ -1,26 +1,25 @@
 //! `rankfs du`: a tree's bytes and files, by directory or by owner.
 
-use std::{cmp::Reverse, ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
+use std::{
+    cmp::Reverse,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 use indicatif::HumanBytes;
 use rankfs_admin::{
     output::{say, table},
-    scan::{
-        Top,
-        usage::{Subtree, Sum, Usage, usage},
-    },
+    scan::usage::{Subtree, Sum, Usage, usage},
 };
 use serde::Serialize;
 
-use super::{Format, session, values};
+use super::{Format, session, typed_path, values};
 
 #[derive(clap::Args)]
-#[command(after_help = "A file with several names counts once. Holes count only among the apparent bytes.")]
+#[command(after_help = format!("A file with several names counts once. Holes count only among the apparent bytes.\n\n{}", typed_path::HELP))]
 pub struct Args {
-    /// A directory, from the root of the file system
-    #[arg(value_parser = values::inner_path())]
-    path: OsString,
+    /// A directory
+    path: PathBuf,
     /// Also show each directory down to this many levels below it
     #[arg(short, long, value_name = "LEVELS", default_value_t = 0)]
     depth: u32,
@@ -64,7 +63,7 @@ struct OfOwner {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     session::as_admin(dir, async |paths| {
-        let top = Top::at(paths, args.path.as_bytes()).await?;
+        let top = typed_path::top_of_scan(paths, &args.path).await?;
         let report = Report::new(usage(paths.client(), top, args.depth).await?, args.by);
         if args.format.json { say(serde_json::to_string(&report)?) } else { report.print() }
     })

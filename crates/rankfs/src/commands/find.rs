@@ -1,11 +1,9 @@
 //! `rankfs find`: lists a tree's files by their attributes, or removes them.
 
 use std::{
-    ffi::OsString,
     fmt,
     io::{self, Write},
-    os::unix::ffi::OsStrExt,
-    path::Path,
+    path::{Path, PathBuf},
     pin::pin,
     sync::{
         Arc,
@@ -20,7 +18,6 @@ use rankfs_admin::{
     output::{OutputClosed, print_bytes},
     runtime::StopRequests,
     scan::{
-        Top,
         find::{Filter, Search, find},
         removal::{Removal, remove},
     },
@@ -28,30 +25,29 @@ use rankfs_admin::{
 use rankfs_client::Client;
 use rankfs_proto::{Kind, expiry::Fate};
 
-use super::{Format, session, values};
+use super::{Format, session, typed_path, values};
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "It finds all but directories, in no order. A file must pass every test that is given.\n\
+    after_help = format!("It finds all but directories, in no order. A file must pass every test that is given.\n\
     In a path, a backslash is doubled, and a control character or invalid UTF-8 is shown as \\xNN, except with --print0.\n\n\
     --delete prints what it has removed. It spares a file that is open, or that has been used, changed, replaced or\n\
-    moved since the scan, and says so on standard error. It leaves directories."
+    moved since the scan, and says so on standard error. It leaves directories.\n\n{}", typed_path::HELP)
 )]
 pub struct Args {
-    /// A directory, from the root of the file system
-    #[arg(value_parser = values::inner_path())]
-    path: OsString,
-    /// Neither read nor written for this long, such as 30d. A file's time of access may lag by a day
-    #[arg(long, value_name = "AGE", value_parser = values::duration)]
+    /// A directory
+    path: PathBuf,
+    /// Neither read, written nor brought here for this long, such as 30d. A file's time of access may lag by a day
+    #[arg(long, value_name = "AGE", value_parser = values::age)]
     unused_for: Option<Duration>,
-    /// Not written for this long
-    #[arg(long, value_name = "AGE", value_parser = values::duration)]
+    /// With a time of modification this old. `cp -p` and `mv` bring that along, so a purge should go by --unused-for
+    #[arg(long, value_name = "AGE", value_parser = values::age)]
     older_than: Option<Duration>,
-    /// Not made, written, linked, renamed or given new attributes for this long. Unlike the other ages, `cp -p` cannot backdate it
-    #[arg(long, value_name = "AGE", value_parser = values::duration)]
+    /// Not made, written, linked, moved or given new attributes for this long, which nobody can backdate [default: the age of --unused-for]
+    #[arg(long, value_name = "AGE", value_parser = values::age)]
     unchanged_for: Option<Duration>,
     /// Longer than this, such as 100M
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = |it: &str| values::size(it.strip_prefix('+').unwrap_or(it)))]
     larger_than: Option<u64>,
     /// Shorter than this
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
@@ -93,7 +89,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let filter = Filter {
         unused_for: args.unused_for,
         unmodified_for: args.older_than,
-        unchanged_for: args.unchanged_for,
+        // A copy brings its other times along, and they say nothing of its use here.
+        unchanged_for: args.unchanged_for.or(args.unused_for),
         larger_than: args.larger_than,
         smaller_than: args.smaller_than,
         uid: args.user,
@@ -104,12 +101,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         !args.delete || filter != Filter::default(),
         "--delete needs a test, such as --unused-for 30d, or it would remove every file"
     );
-    ensure!(!args.delete || Path::new(&args.path).is_absolute(), values::FROM_THE_ROOT);
     let printer = Arc::new(Printer { json: args.format.json, print0: args.print0, tally: Mutex::default() });
     let removes = args.delete && !args.dry_run;
     let work = async |paths: &rankfs_client::Paths| {
         let began = rankfs_net::clock::now().wall;
-        let search = Search { top: Top::at(paths, args.path.as_bytes()).await?, filter, began };
+        let search = Search { top: typed_path::top_of_scan(paths, &args.path).await?, filter, began };
         printer.begin()?;
         let outcome = if removes {
             remove_until_stopped(paths.client(), search, args.rate, printer.clone()).await

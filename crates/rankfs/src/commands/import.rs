@@ -20,7 +20,10 @@ use rankfs_namespace::import::MAX_INODES;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{Name, RankId};
 
-use super::session;
+use super::{
+    session,
+    typed_path::{self, LastLink},
+};
 
 const HOW_TO_FILL: &str =
     "To bring the contents in: rankfs import PATH --tree SOURCE, or rsync -aH SOURCE/ MOUNT/PATH/";
@@ -30,17 +33,16 @@ const HOW_TO_FILL: &str =
 #[command(after_help = format!(
     "--tree copies contents, holes, extended attributes, access lists, hard links, special files, owners and times.\n\
      A file gets its name only once it has been read back whole. Run it again to resume, or to copy what has changed.\n\
-     It removes no name that the source lacks.\n\n\
+     It removes no name that the source lacks, and undoes nothing that users have done to the copy.\n\n\
      --listing and --generate make a new directory, with no contents and no extended attributes: a file is a byte short,\n\
      shows the year 1970, and gives EIO until it is replaced or emptied.\n\
      {HOW_TO_FILL}\n\
      A listing is made, in any order, by:\n  find DIR -printf '{FIND_FORMAT}'\n\n\
-     Imports to different directories can run at once, from any machines that have an administrator's credential."
+     Imports to different directories can run at once, from any machines that have an administrator's credential.\n\n{}", typed_path::HELP
 ))]
 pub struct Args {
-    /// The directory to make or bring up to date, from the root of the file system
-    #[arg(value_parser = super::values::inner_path())]
-    path: OsString,
+    /// The directory to make or bring up to date
+    path: PathBuf,
     /// Copy all that is in this local directory
     #[arg(long, group = "source", value_name = "DIR")]
     tree: Option<PathBuf>,
@@ -65,7 +67,7 @@ pub struct Args {
     checksum: bool,
     // Off by default. It gains no speed. It is off because such a file may be somebody's only copy. Turn it on if nobody has
     // begun to work in the new place. See journal 190.
-    /// Also replace files that have been written in rankfs, and open directories that are not copies of their sources
+    /// Undo what users have written, changed or removed in rankfs, and open directories that are not copies of their sources
     #[arg(long, conflicts_with_all = ["listing", "generate"])]
     overwrite: bool,
     /// Leave out this extended attribute; may be repeated
@@ -94,7 +96,8 @@ async fn copy(dir: &Path, tree: PathBuf, args: &Args) -> Result<()> {
     let without_xattrs = args.without_xattr.iter().map(|name| Name::new(name.as_bytes())).collect();
     let (options, began) = (Options { rank, checksum, overwrite, without_xattrs }, Instant::now());
     session::as_admin(dir, async |paths| {
-        let totals = import_tree(paths, tree, args.path.as_bytes(), options).await?;
+        let path = typed_path::resolve(paths, &args.path, LastLink::ItsTarget).await?;
+        let totals = import_tree(paths, tree, &path, options).await?;
         if json {
             say(serde_json::to_string(&totals)?)?;
         } else {
@@ -113,8 +116,9 @@ async fn copy(dir: &Path, tree: PathBuf, args: &Args) -> Result<()> {
 async fn load(dir: &Path, source: Source, args: &Args) -> Result<()> {
     let (store, began) = (ClusterConfig::load(dir)?.pools().open_metadata()?, Instant::now());
     session::as_admin(dir, async |paths| {
+        let path = typed_path::resolve(paths, &args.path, LastLink::ItsTarget).await?;
         let imported @ Imported { rank, inodes, stored_bytes } =
-            import(paths, store, source, args.path.as_bytes(), args.rank).await?;
+            import(paths, store, source, &path, args.rank).await?;
         if args.json {
             return say(serde_json::to_string(&imported)?);
         }

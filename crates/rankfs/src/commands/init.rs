@@ -53,7 +53,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let config = ClusterConfig {
         version: ClusterConfig::VERSION,
         id: ClusterConfig::new_id(),
-        monitors: args.monitors,
+        monitors: args.monitors.iter().map(|it| it.trim().to_owned()).collect(),
         web: args.web,
         initial_ranks: args.ranks,
         store: StoreConfig::Rados {

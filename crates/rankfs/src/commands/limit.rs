@@ -1,6 +1,6 @@
 //! `rankfs limit`: caps the rate of a user's or a job's requests, and lists the caps.
 
-use std::{num::NonZeroU32, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_admin::output::{or_dash, say, table};
@@ -36,16 +36,35 @@ pub struct Args {
 fn job(text: &str) -> Result<Tag> {
     let tag = Tag::new(text.as_bytes());
     ensure!(!text.is_empty(), "it is empty");
+    ensure!(!text.contains([',', ' ']), "give one job at a time");
     ensure!(tag.to_string() == text, "such a job is known as {tag}");
     Ok(tag)
 }
 
 fn rate(text: &str) -> Result<u32> {
-    let number = || text.parse().ok().map(NonZeroU32::get).context("give a whole number from 1 up, or `off`");
-    if text == "off" { Ok(0) } else { number() }
+    if values::is_none(text) {
+        return Ok(0);
+    }
+    let number = values::count(text.strip_suffix("/s").unwrap_or(text))?.try_into().ok();
+    number.filter(|&it| it > 0).context("give a number from 1 up, or `off`")
+}
+
+/// Slurm's names for a task, a step or a component, such as 4711_3, 4711.0 and 4711+1. No process is known by one.
+fn is_part_of_a_slurm_job(name: &str) -> bool {
+    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit());
+    name.split_once(['_', '.', '+']).is_some_and(|(job, part)| {
+        let first = part.split('.').next().unwrap_or_default();
+        is_number(job) && (is_number(first) || first.starts_with('[') || ["batch", "extern"].contains(&part))
+    })
 }
 
 pub async fn run(dir: &Path, Args { user, job, rate, format }: Args) -> Result<()> {
+    if let Some(name) = job.as_ref().map(Tag::to_string).filter(|_| rate != Some(0)) {
+        ensure!(
+            !is_part_of_a_slurm_job(&name),
+            "{name} is a part of a job, and only whole ones can be limited: give the number that `rankfs top --by job` shows"
+        );
+    }
     let subject = Subject { uid: user, job };
     session::as_admin(dir, async |paths| {
         if rate == Some(0) {

@@ -38,7 +38,7 @@ pub struct Args {
     /// No rank is asked, so one that is only slow answers at once
     #[arg(long, conflicts_with_all = ["sealed", "snapshot", "foreground", "options"])]
     state: bool,
-    /// Mount only this sealed tree, read-only. Its path starts at the root of the file system
+    /// Mount only this sealed tree, read-only
     #[arg(long, value_name = "TREE")]
     sealed: Option<String>,
     /// Mount the file system as it was in this snapshot, read-only
@@ -104,9 +104,12 @@ pub fn translate_helper_call(mut words: Vec<OsString>) -> Vec<OsString> {
     words
 }
 
-pub fn run(dir: &Path, args: Args) -> Result<()> {
+pub fn run(dir: &Path, mut args: Args) -> Result<()> {
     if args.state {
         return show_state(&args.path);
+    }
+    if args.options.iter().any(|option| option == "remount") {
+        return if args.helper.fake { Ok(()) } else { super::remount::run(&args.path, &args.options) };
     }
     let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
     let path = std::path::absolute(&args.path)?;
@@ -114,7 +117,14 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         // Once mounted, nobody is listening.
         return serve(&dir, &path, &args).inspect_err(|error| _ = writeln!(io::stdout(), "{error:#}"));
     }
-    settings(&dir, &args)?;
+    let (client, _) = settings(&dir, &args)?;
+    if let Some(tree) = &mut args.sealed {
+        rankfs_admin::runtime::block_on(async {
+            let path = super::typed_path::resolve_alone(&dir, &client.credential, tree.as_ref()).await;
+            *tree = String::from_utf8(path.with_context(|| format!("cannot mount {tree}"))?)?;
+            Ok(())
+        })?;
+    }
     if args.helper.fake {
         return Ok(());
     }

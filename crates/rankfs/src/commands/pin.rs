@@ -1,22 +1,27 @@
 //! `rankfs pin`: moves a subtree to a rank.
 
-use std::{ffi::OsString, os::unix::ffi::OsStrExt, path::Path};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rankfs_admin::subtree;
 use rankfs_proto::RankId;
 
-use super::session;
+use super::{
+    session,
+    typed_path::{self, LastLink},
+};
 
 #[derive(clap::Args)]
+#[command(after_help = typed_path::HELP)]
 pub struct Args {
-    /// A directory, from the root of the file system
-    #[arg(value_parser = super::values::inner_path())]
-    path: OsString,
+    /// A directory
+    path: PathBuf,
     rank: RankId,
 }
 
 pub async fn run(dir: &Path, Args { path, rank }: Args) -> Result<()> {
-    let pinned = session::as_admin(dir, async |paths| subtree::pin(paths, path.as_bytes(), rank).await);
+    let pinned = session::as_admin(dir, async |paths| {
+        subtree::pin(paths, typed_path::resolve(paths, &path, LastLink::ItsTarget).await?, rank).await
+    });
     pinned.await.with_context(|| format!("cannot pin {}", path.display()))
 }

@@ -18,12 +18,17 @@ use rankfs_proto::{
 };
 use serde_json::json;
 
-use super::{Format, session, values};
+use super::{
+    Format, session,
+    typed_path::{self, LastLink},
+    values,
+};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const LOOKS_AT_ONCE: usize = 64;
 
 #[derive(clap::Subcommand)]
+#[command(after_help = typed_path::HELP)]
 pub enum Args {
     /// Limit a tree, or one owner's part of it. Its first quota has the tree counted, while it stays in use
     #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
@@ -44,7 +49,7 @@ pub enum Args {
     },
     /// Show the quotas that apply to a path, and who uses how much
     Show {
-        /// A path in a mount, which needs no credential and shows your own usage, or else one that starts with / at the root of the file system
+        /// A path in a mount needs no credential, and shows your own usage
         #[arg(default_value = ".")]
         path: PathBuf,
         #[command(flatten)]
@@ -70,7 +75,7 @@ pub enum Args {
 
 #[derive(clap::Args)]
 pub struct Top {
-    /// A directory, by its path from the root of the file system
+    /// A directory
     path: PathBuf,
     #[command(flatten)]
     format: Format,
@@ -96,7 +101,7 @@ impl Whose {
 pub struct Limit(Option<u64>);
 
 fn limit(text: &str, parse: fn(&str) -> Result<u64>) -> Result<Limit> {
-    let limit = (text != "none").then(|| parse(text)).transpose()?;
+    let limit = (!values::is_none(text)).then(|| parse(text)).transpose()?;
     // Other file systems take 0 for no limit, so either reading of it would surprise somebody.
     ensure!(limit != Some(0), "give `none` for no limit, or 1 to let nothing more be added");
     Ok(Limit(limit))
@@ -110,21 +115,21 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Args::Remove { top, .. } => format!("cannot remove a quota from {}", top.path.display()),
         Args::Recount(top) => format!("cannot count {}", top.path.display()),
     };
-    match args {
-        Args::Show { path, whose, format } if is_in_a_mount(&path) => show_own(&path, whose.owner(), &format),
-        args => session::as_admin(dir, async |paths| administer(paths, args).await).await,
-    }
-    .context(context)
+    let work = async {
+        if let Args::Show { path, whose, format } = &args
+            && typed_path::is_in_a_mount(dir, "client", path, LastLink::ItsTarget).await?
+        {
+            return show_own(path, whose.owner(), format);
+        }
+        session::as_admin(dir, async |paths| administer(paths, args).await).await
+    };
+    work.await.context(context)
 }
 
-fn is_in_a_mount(path: &Path) -> bool {
-    std::path::absolute(path).is_ok_and(|path| path.ancestors().any(rankfs_mount::is_in_a_mount))
-}
-
-/// Without repeated or final slashes.
-fn inside(path: &Path) -> Result<Vec<u8>> {
-    ensure!(path.is_absolute(), "give its path from the root of the file system, starting with /");
-    Ok(path.components().collect::<PathBuf>().as_os_str().as_bytes().to_vec())
+/// From the root, and without repeated or final slashes.
+async fn inside(paths: &Paths, typed: &Path) -> Result<Vec<u8>> {
+    let path = typed_path::resolve(paths, typed, LastLink::ItsTarget).await?;
+    Ok(typed_path::as_path(&path).components().collect::<PathBuf>().as_os_str().as_bytes().to_vec())
 }
 
 fn show_own(path: &Path, owner: Owner, format: &Format) -> Result<()> {
@@ -141,7 +146,7 @@ async fn administer(paths: &Paths, args: Args) -> Result<()> {
     let has_quota = |it: &Quota| it.limits.is_some();
     match args {
         Args::Set { top, whose, bytes, files, no_wait } => {
-            let tree = quotas::set(paths, &inside(&top.path)?, whose.owner(), |limits| {
+            let tree = quotas::set(paths, &inside(paths, &top.path).await?, whose.owner(), |limits| {
                 limits.bytes = bytes.map_or(limits.bytes, |Limit(new)| new);
                 limits.files = files.map_or(limits.files, |Limit(new)| new);
             })
@@ -152,17 +157,18 @@ async fn administer(paths: &Paths, args: Args) -> Result<()> {
             report(paths, &[Some(tree)], |it| it.account.owner == whose.owner(), &top.format).await
         }
         Args::Show { path, whose, format } => {
-            let trees = quotas::trees_at(paths, &inside(&path)?).await?;
+            let trees = quotas::trees_at(paths, &inside(paths, &path).await?).await?;
             let is_wanted = |it: &Quota| [Owner::Anyone, it.account.owner].contains(&whose.owner());
             report(paths, &Vec::from_iter(trees.ids().map(Some)), is_wanted, &format).await
         }
         Args::List(format) => report(paths, &[None], |_| true, &format).await,
         Args::Remove { top, whose, all } => {
-            let tree = quotas::remove(paths, &inside(&top.path)?, (!all).then(|| whose.owner())).await?;
+            let tree = quotas::remove(paths, &inside(paths, &top.path).await?, (!all).then(|| whose.owner()))
+                .await?;
             report(paths, &[Some(tree)], has_quota, &top.format).await
         }
         Args::Recount(top) => {
-            let tree = quotas::recount(paths, &inside(&top.path)?).await?;
+            let tree = quotas::recount(paths, &inside(paths, &top.path).await?).await?;
             await_count(paths, tree).await?;
             report(paths, &[Some(tree)], has_quota, &top.format).await
         }

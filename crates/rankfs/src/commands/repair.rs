@@ -57,6 +57,10 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) -> Result<()> {
+    if let Some(folder) = &aside {
+        super::typed_path::refuse_own_mounts(dir, folder)
+            .with_context(|| format!("cannot use {}", folder.display()))?;
+    }
     let admin = Admin::open(dir)?;
     let serving = serving(&admin).await;
     // `rankfs down` stops the Ceph that `rankfs up` made, too.

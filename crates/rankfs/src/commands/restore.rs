@@ -1,13 +1,10 @@
-//! `rankfs restore`: puts a backup of the metadata into a stopped cluster.
+//! `rankfs restore`: puts a backup of the metadata into a stopped cluster, or takes that back.
 
-use std::{
-    io::{self, IsTerminal},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rankfs_admin::{
-    backup::{Contents, Restored, restore},
+    backup::{Contents, Present, Restored, restore, undo_restore},
     output::say,
 };
 use rankfs_proto::snapshot::RESTORED;
@@ -15,11 +12,15 @@ use rankfs_testbed::{Launch, LocalCluster};
 use tokio::task::spawn_blocking;
 
 #[derive(clap::Args)]
-#[command(after_help = "Every change since the backup is lost, and so are all other snapshots.\n\
-    The metadata pool must exist, and may be empty. The data pool must be the one that the cluster had.")]
+#[command(
+    after_help = "The file system goes back to the backup, and loses all other snapshots. Unless --yes is given, \
+    what it replaces\nis first copied within the metadata pool, and --undo goes back to that.\n\
+    The metadata pool must exist, and may be empty. The data pool must be the one that the cluster had."
+)]
 pub struct Args {
     /// A folder that `rankfs backup` has filled
-    folder: PathBuf,
+    #[arg(required_unless_present = "undo")]
+    folder: Option<PathBuf>,
     /// Which of its backups, by the name that `rankfs backup --list` shows [default: the latest]
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
@@ -29,34 +30,39 @@ pub struct Args {
     /// Go on though the data pool has lost some of the files' contents. Those files will give EIO
     #[arg(long)]
     accept_lost_contents: bool,
+    /// Erase for good what the metadata pool has now
+    #[arg(long)]
+    yes: bool,
+    /// Go back to the file system that the last restore replaced. All work since then is lost, so it needs --yes
+    #[arg(long, requires = "yes", conflicts_with_all = ["folder", "snapshot", "accept_lost_contents"])]
+    undo: bool,
 }
 
-pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents }: Args) -> Result<()> {
+pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents, yes, .. }: Args) -> Result<()> {
     // `rankfs down` stops the Ceph that `rankfs up` made, too.
     if let Ok(local) = LocalCluster::open(dir, Launch::lasting()?) {
         local.start_store().await?;
     }
-    let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
     let dir = dir.to_owned();
-    let Restored { snapshot, ranks } =
-        spawn_blocking(move || restore(&dir, &folder, snapshot.as_deref(), contents, confirm)).await??;
+    let Some(folder) = folder else {
+        spawn_blocking(move || undo_restore(&dir)).await??;
+        return say(
+            "The file system is as it was before the restore. Start the cluster, run `rankfs check`, and mount afresh.",
+        );
+    };
+    let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
+    let present = if yes { Present::Erase } else { Present::Keep };
+    let Restored { snapshot, ranks, can_be_undone } =
+        spawn_blocking(move || restore(&dir, &folder, snapshot.as_deref(), contents, present)).await??;
     let taken = super::snapshot::taken(&snapshot);
     say(format_args!(
         "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh.\n\
          The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."
-    ))
-}
-
-/// A script is not asked.
-fn confirm() -> Result<()> {
-    if !io::stdin().is_terminal() {
-        return Ok(());
+    ))?;
+    if can_be_undone {
+        say(
+            "Until then all later work is kept too, out of sight: `rankfs restore --undo --yes` goes back to it.",
+        )?;
     }
-    eprint!(
-        "The metadata pool has a file system, which will lose every change since the backup. Type yes to go on: "
-    );
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == "yes", "nothing was changed");
     Ok(())
 }

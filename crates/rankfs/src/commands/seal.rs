@@ -6,21 +6,25 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{HumanCount, ProgressBar};
 use rankfs_admin::{local_paths, subtree::directory};
 use rankfs_client::{Paths, SealProgress, current_user};
 use rankfs_proto::Errno;
 
-use super::session;
+use super::{
+    session,
+    typed_path::{self, LastLink},
+};
 
 const REDRAW: Duration = Duration::from_millis(100);
 /// Between two lines of progress, where there is no terminal.
 const REDRAWS_PER_LINE: u64 = 50;
 
 #[derive(clap::Args)]
+#[command(after_help = typed_path::HELP)]
 pub struct Args {
-    /// A directory in a mount, which needs no credential, or else a path that starts with / at the root of the file system (always, with --name)
+    /// A directory. One in a mount needs no credential, except with --name
     path: PathBuf,
     /// Delete a sealed tree; its space is freed once no mount has it
     #[arg(long, conflicts_with = "name")]
@@ -38,22 +42,21 @@ pub struct Args {
 
 pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> Result<()> {
     let context = || format!("cannot {} {}", if remove { "remove" } else { "seal" }, path.display());
-    // None of this can be undone, so a name that is missing from a mount must not be taken for one in the root.
-    let is_in_a_mount = std::path::absolute(&path)?.ancestors().any(rankfs_mount::is_in_a_mount);
-    if !name && credential.is_none() && is_in_a_mount {
+    let last = if remove { LastLink::Itself } else { LastLink::ItsTarget };
+    let is_for_a_mount = !name && credential.is_none();
+    if is_for_a_mount && typed_path::is_in_a_mount(dir, "client", &path, last).await.with_context(context)? {
         let done = if remove { remove_through_mount(&path) } else { seal_through_mount(&path).await };
         return done.with_context(context);
     }
-    ensure!(
-        path.is_absolute(),
-        "{}: give its path from the root of the file system, starting with /",
-        context()
-    );
     let credential = credential.as_deref().unwrap_or(if name { "admin" } else { "client" });
-    let work = async |paths: &Paths| match (remove, name) {
-        (true, _) => remove_tree(paths, &path).await,
-        (_, true) => make_permanent(paths, &path).await,
-        _ => seal(paths, &path).await,
+    let work = async |paths: &Paths| {
+        let path = typed_path::resolve(paths, &path, last).await?;
+        let path = typed_path::as_path(&path);
+        match (remove, name) {
+            (true, _) => remove_tree(paths, path).await,
+            (_, true) => make_permanent(paths, path).await,
+            _ => seal(paths, path).await,
+        }
     };
     session::run(dir, credential, current_user(), work).await.with_context(context)
 }

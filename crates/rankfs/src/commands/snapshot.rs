@@ -12,7 +12,7 @@ use rankfs_client::Client;
 use rankfs_net::Credential;
 use rankfs_proto::{
     Caller,
-    snapshot::{MAX_SNAPSHOTS, Schedule, Snapshot, SnapshotList, SnapshotRequest},
+    snapshot::{MAX_SNAPSHOTS, Schedule, Snapshot, SnapshotList, SnapshotRequest, is_for_backups},
 };
 use serde_json::json;
 
@@ -23,7 +23,12 @@ pub enum Args {
     /// Take one, with every change that has been answered so far. `rankfs mount --snapshot` shows it
     Create { name: String },
     /// Remove one. Its space comes back within seconds, and its mounts fail from then on
-    Remove { name: String },
+    Remove {
+        name: String,
+        /// Also if backups need it. Those cannot be restored once a file of theirs has been changed or removed
+        #[arg(long)]
+        yes: bool,
+    },
     /// List them, oldest first, and show the schedule
     List {
         #[command(flatten)]
@@ -60,8 +65,19 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         _ => "admin",
     };
     session::run(dir, credential, Caller::root(), async |paths| match &args {
-        Args::Create { name } => snapshots::create(paths.client(), name).await.map(drop),
-        Args::Remove { name } => snapshots::remove(paths.client(), name).await,
+        Args::Create { name } => {
+            ensure!(!is_for_backups(name), "that name is kept for backups: choose another");
+            snapshots::create(paths.client(), name).await.map(drop)
+        }
+        Args::Remove { name, yes } => {
+            let is_needed = snapshots::find(paths.client(), name).await?.is_needed_by_backups();
+            ensure!(
+                *yes || !is_needed,
+                "{name} keeps the files' contents for a backup, which would be lost. Give --yes if you want that. \
+                 `rankfs backup FOLDER --keep N` gives up a folder's oldest"
+            );
+            snapshots::remove(paths.client(), name).await
+        }
         Args::List { format, .. } => {
             show(snapshots::ask(paths.client(), SnapshotRequest::List).await?, format)
         }

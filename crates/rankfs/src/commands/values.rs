@@ -1,19 +1,10 @@
 //! Users, sizes, ages and paths, as commands read and show them.
 
-use std::{
-    borrow::Cow,
-    ffi::OsString,
-    fmt::Write,
-    path::{Component, Path},
-    time::Duration,
-};
+use std::{borrow::Cow, fmt::Write, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use clap::builder::{OsStringValueParser, TypedValueParser};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::SpanRelativeTo;
 use nix::unistd::{Group, User};
-
-pub const FROM_THE_ROOT: &str = "give the path from the root of the file system, starting with /";
 
 /// A number, or a name that this machine knows.
 pub fn user(name: &str) -> Result<u32> {
@@ -24,14 +15,6 @@ pub fn user(name: &str) -> Result<u32> {
 pub fn group(name: &str) -> Result<u32> {
     name.parse()
         .or_else(|_| Ok(Group::from_name(name)?.context("this machine has no such group")?.gid.as_raw()))
-}
-
-/// For a path from the root of the file system. Whoever gives `.` means the working directory, and not all of that.
-pub fn inner_path() -> impl TypedValueParser<Value = OsString> {
-    OsStringValueParser::new().try_map(|path| match Path::new(&path).components().next() {
-        Some(Component::CurDir | Component::ParentDir) => Err(FROM_THE_ROOT),
-        _ => Ok(path),
-    })
 }
 
 /// Refuses what means different numbers in different countries. A wrong guess could make a purge's age a thousand times too short.
@@ -56,7 +39,15 @@ fn unambiguous(text: &str) -> Result<&str> {
 
 /// As for `du`, 1K is 1,024.
 pub fn size(size: &str) -> Result<u64> {
-    let parsed = parse_size::Config::new().with_binary().parse_size(whole_unless_scaled(size)?);
+    let size = whole_unless_scaled(size)?;
+    let unit = size.trim_start_matches(|it: char| !it.is_alphabetic()).to_ascii_uppercase();
+    if let [scale @ (b'K' | b'M' | b'G' | b'T' | b'P' | b'E'), b'B'] = unit.as_bytes() {
+        let scale = char::from(*scale);
+        bail!(
+            "{unit} could mean powers of 1,000 or of 1,024: write {scale} or {scale}iB for the latter, or a number of bytes"
+        );
+    }
+    let parsed = parse_size::Config::new().with_binary().parse_size(size);
     parsed.map_err(|_| anyhow!("give a number of bytes below 16E, such as 4096, 500M or 1.5T"))
 }
 
@@ -69,10 +60,15 @@ pub fn count(number: &str) -> Result<u64> {
 }
 
 /// Whoever gives 1.5 has forgotten the unit, and does not mean 2.
-fn whole_unless_scaled(text: &str) -> Result<&str> {
+fn whole_unless_scaled(text: &str) -> Result<String> {
     let text = unambiguous(text)?;
     ensure!(!text.contains('.') || text.contains(char::is_alphabetic), "a fraction needs a unit, as in 1.5G");
-    Ok(text)
+    Ok(if text.starts_with('.') { format!("0{text}") } else { text.to_owned() })
+}
+
+/// The usual words for no limit.
+pub fn is_none(text: &str) -> bool {
+    ["none", "off", "unlimited"].iter().any(|word| text.trim().eq_ignore_ascii_case(word))
 }
 
 /// The number, if this machine has no name for it.
@@ -86,12 +82,38 @@ pub fn group_name(gid: u32) -> String {
 
 pub fn duration(text: &str) -> Result<Duration> {
     let text = unambiguous(text)?;
-    let parse = || {
-        anyhow::Ok(text.parse::<jiff::Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()?)
-    };
     // It would take `6M` for minutes, which somebody who means months must not be left to find out.
-    let parsed = parse().ok().filter(|_| !text.contains('M'));
-    parsed.context("give a length of time such as 15m, 6h, 30d or 8w; there are no months or years")
+    let may_be_months = text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M");
+    let text = text.to_ascii_lowercase();
+    let parsed = span(&text).or_else(|| scaled_span(&text)).or_else(|| slurms_span(&text));
+    parsed
+        .filter(|_| !may_be_months)
+        .context("give a length of time such as 15min, 6h, 30d or 8w; there are no months or years")
+}
+
+/// For what a purge goes by, where months are likelier than minutes, and the mistake costs every file.
+pub fn age(text: &str) -> Result<Duration> {
+    let units = text.split(|it: char| !it.is_alphabetic()).filter(|unit| !unit.is_empty());
+    ensure!(!units.eq(["m"]), "m could mean minutes or months: write min, or a number of days such as 180d");
+    duration(text)
+}
+
+fn span(text: &str) -> Option<Duration> {
+    text.parse::<jiff::Span>().ok()?.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?.try_into().ok()
+}
+
+/// Such as `1.5d`.
+fn scaled_span(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|it: char| !it.is_ascii_digit() && it != '.')?);
+    let unit = span(&format!("1{unit}")).filter(|_| unit.trim().chars().all(char::is_alphabetic))?;
+    Duration::try_from_secs_f64(number.parse::<f64>().ok()? * unit.as_secs_f64()).ok()
+}
+
+/// `DAYS-HOURS:MINUTES:SECONDS`. The shorter forms could be dates or ranges.
+fn slurms_span(text: &str) -> Option<Duration> {
+    let (days, time) =
+        text.split_once('-').filter(|(_, time)| time.starts_with(|it: char| it.is_ascii_digit()))?;
+    span(&format!("{}d {time}", days.parse::<u32>().ok()?)).filter(|_| time.contains(':'))
 }
 
 /// One line, with nothing that a terminal would obey. A backslash is doubled, and each byte of a control character or
@@ -130,6 +152,20 @@ fn an_odd_path_is_one_line_that_no_other_path_shares() {
 fn an_age_that_could_be_misread_is_refused() {
     assert_eq!(duration("2w").unwrap(), Duration::from_secs(14 * 86_400));
     assert!(["30", "-30d", "30d ago", "6M", "6mo", "1y", ""].iter().all(|text| duration(text).is_err()));
+    assert!(
+        ["6m", "6 m", "1.5m", "6M", "6 Months", "1.5y", "2027-01-09", "3-5"]
+            .iter()
+            .all(|text| age(text).is_err())
+    );
+    assert_eq!(["6min", "6 MINUTES", "0h 6m"].map(|text| age(text).unwrap().as_secs()), [360; 3]);
+}
+
+#[test]
+fn a_form_with_one_meaning_is_read() {
+    let forms = ["36H", "1.5d", "1.5 Days", "1D 12h", "1-12:00:00"];
+    assert_eq!(forms.map(|text| age(text).unwrap().as_secs()), [36 * 3600; 5]);
+    assert_eq!([".5G", "512m", "512 MiB"].map(|text| size(text).unwrap()), [1 << 29; 3]);
+    assert!(["50TB", "50 tb", "1kB"].iter().all(|text| size(text).is_err()));
 }
 
 #[test]

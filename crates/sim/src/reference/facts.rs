@@ -102,7 +102,10 @@ impl FileSystem {
             }
             Fact::Core(_, core) => {
                 let stored: u64 = node.extents.iter().map(Extent::length).sum();
-                Core { holes: core.holes, ..node.core.clone() } == *core && core.holes + stored <= core.size
+                // The reference has no clock, and so no time for a directory's move.
+                let rdev = if core.moved_at().is_some() { core.rdev } else { node.core.rdev };
+                Core { holes: core.holes, rdev, ..node.core.clone() } == *core
+                    && core.holes + stored <= core.size
             }
             Fact::Counts(ino, counts) => self.has_counts(context, *ino, counts),
             Fact::Parent { is, .. } => node.is_dir() && node.parent == *is,

@@ -39,6 +39,8 @@ impl LocalCeph {
             .args(arguments)
             .env("CEPH_CONF", self.conf_path())
             .env_remove("CEPH_ARGS")
+            // Debian 13's Ceph looks for its classes under a relative path, which is right only from here.
+            .current_dir("/")
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

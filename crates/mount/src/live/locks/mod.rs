@@ -194,7 +194,9 @@ impl Call {
     pub async fn test_lock(self, file: FileHandle, lock: FileLock) -> Result<Option<FileLock>> {
         let open = self.mount.open_files.get(file)?;
         self.note_probe(&open, lock);
-        open.file.test_lock(lock).await
+        let found = open.file.test_lock(lock).await?;
+        // Another machine's process number would name a stranger here.
+        Ok(found.map(|it| if open.file.is_held_here(it) { it } else { FileLock { pid: 0, ..it } }))
     }
 
     /// With `waiting`, it waits until it has the lock or that request is interrupted.

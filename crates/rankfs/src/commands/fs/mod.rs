@@ -16,9 +16,16 @@ use rankfs_client::Paths;
 use rankfs_proto::Caller;
 use rustix::{fs::Mode, process::umask};
 
-use super::session;
+use super::{
+    session,
+    typed_path::{
+        self,
+        LastLink::{self, ItsTarget, Itself},
+    },
+};
 
 #[derive(clap::Args)]
+#[command(after_help = typed_path::HELP)]
 pub struct Args {
     /// The name of a credential in the cluster's folder
     #[arg(long, global = true, default_value = "client", value_name = "NAME")]
@@ -47,7 +54,7 @@ enum Operation {
         /// Show the mode, links, owner, group, size and time of each
         #[arg(short)]
         long: bool,
-        #[arg(default_value = "/")]
+        /// [default: the working directory if that is in a mount, or else the root]
         paths: Vec<PathBuf>,
     },
     /// Show attributes, and the rank that has them
@@ -96,30 +103,52 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 async fn perform(fs: &Paths, operation: Operation) -> Result<()> {
+    let inside = async |path: &Path, last: LastLink| typed_path::resolve(fs, path, last).await;
     match operation {
         Operation::Mkdir { parents, paths } => {
-            each("make", &paths, async |path| make::mkdir(fs, path, parents).await).await
+            let last = if parents { ItsTarget } else { Itself };
+            each("make", &paths, async |path| make::mkdir(fs, &inside(path, last).await?, parents).await)
+                .await
         }
-        Operation::Touch { paths } => each("touch", &paths, async |path| make::touch(fs, path).await).await,
-        Operation::Ls { long, paths } => {
-            each("list", &paths, async |path| show::list(fs, path, long, paths.len() > 1).await).await
+        Operation::Touch { paths } => {
+            each("touch", &paths, async |path| make::touch(fs, &inside(path, ItsTarget).await?).await).await
+        }
+        Operation::Ls { long, mut paths } => {
+            if paths.is_empty() {
+                paths.push(if rankfs_mount::is_in_a_mount(".".as_ref()) { "." } else { ":/" }.into());
+            }
+            let list = async |path: &Path| {
+                let found = inside(path, directory_or_itself(path).await?).await?;
+                show::list(fs, (bytes(path), &found), long, paths.len() > 1).await
+            };
+            each("list", &paths, list).await
         }
         Operation::Stat { dereference, paths } => {
-            each("stat", &paths, async |path| show::stat(fs, path, dereference).await).await
+            let last = if dereference { ItsTarget } else { Itself };
+            each("stat", &paths, async |path| show::stat(fs, &inside(path, last).await?, dereference).await)
+                .await
         }
         Operation::Mv { no_clobber, names } => name::rename(fs, names, no_clobber).await,
         Operation::Ln { symbolic, names } => name::link(fs, names, symbolic).await,
         Operation::Rm { recursive, force, paths } => {
-            each("remove", &paths, async |path| remove::remove(fs, path, recursive, force).await).await
+            let remove =
+                async |path: &Path| remove::remove(fs, &inside(path, Itself).await?, recursive, force).await;
+            each("remove", &paths, remove).await
         }
     }
 }
 
+/// For a path whose last link is followed only if it leads to a directory.
+async fn directory_or_itself(path: &Path) -> Result<LastLink> {
+    let path = path.to_owned();
+    Ok(if tokio::task::spawn_blocking(move || path.is_dir()).await? { ItsTarget } else { Itself })
+}
+
 /// Goes on past a path that fails, and reports every failure.
-async fn each(verb: &str, paths: &[PathBuf], act: impl AsyncFn(&[u8]) -> Result<()>) -> Result<()> {
+async fn each(verb: &str, paths: &[PathBuf], act: impl AsyncFn(&Path) -> Result<()>) -> Result<()> {
     let mut outcome = Ok(());
     for path in paths {
-        match act(bytes(path)).await {
+        match act(path).await {
             Ok(()) => {}
             Err(error) if error.is::<OutputClosed>() => return Err(error),
             failed => {

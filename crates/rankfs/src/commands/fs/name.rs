@@ -1,16 +1,13 @@
 //! `mv` and `ln`, which both give sources new names.
 
-use std::{
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use rankfs_client::Paths;
 use rankfs_proto::{Kind, ops::RenameMode};
 
-use super::{bytes, each};
+use super::{bytes, directory_or_itself, each};
+use crate::commands::typed_path::{self, LastLink, as_path};
 
 #[derive(clap::Args)]
 pub struct Names {
@@ -25,34 +22,47 @@ pub struct Names {
 
 pub async fn rename(fs: &Paths, names: Names, no_clobber: bool) -> Result<()> {
     let mode = if no_clobber { RenameMode::NoReplace } else { RenameMode::Replace };
-    names.each(fs, "move", async |from, to| fs.rename(from, to, mode).await.map(drop)).await
+    names.each(fs, "move", false, async |from, to| fs.rename(from, to, mode).await.map(drop)).await
 }
 
 pub async fn link(fs: &Paths, names: Names, symbolic: bool) -> Result<()> {
     let link = async |from: &[u8], to: &[u8]| {
         if symbolic { fs.symlink(from, to).await } else { fs.link(from, to).await }
     };
-    names.each(fs, "link", async |from, to| link(from, to).await.map(drop)).await
+    names.each(fs, "link", symbolic, async |from, to| link(from, to).await.map(drop)).await
 }
 
 impl Names {
+    /// With `are_text`, the sources are what symbolic links are to hold, and are taken as they are.
     async fn each(
         &self,
         fs: &Paths,
         verb: &str,
+        are_text: bool,
         act: impl AsyncFn(&[u8], &[u8]) -> rankfs_client::Result<()>,
     ) -> Result<()> {
-        let target = fs.resolve(bytes(&self.target), true).await;
-        let into = !self.no_target_directory && target.is_ok_and(|entry| entry.kind == Kind::Directory);
+        let last = if self.no_target_directory {
+            LastLink::Itself
+        } else {
+            directory_or_itself(&self.target).await?
+        };
+        let target = typed_path::resolve(fs, &self.target, last).await;
+        let target = target.with_context(|| format!("cannot {verb} to {}", self.target.display()))?;
+        let found = fs.resolve(&target, true).await;
+        let into = !self.no_target_directory && found.is_ok_and(|entry| entry.kind == Kind::Directory);
         ensure!(
             into || self.sources.len() == 1,
             "several sources need a directory, and {} is none",
             self.target.display()
         );
         each(verb, &self.sources, async |source| {
-            let own_name = Path::new(OsStr::from_bytes(source)).file_name().filter(|_| into);
-            let target = own_name.map_or(self.target.clone(), |name| self.target.join(name));
-            act(source, bytes(&target)).await.with_context(|| format!("to {}", target.display()))
+            let source = match are_text {
+                true => bytes(source).to_vec(),
+                false => typed_path::resolve(fs, source, LastLink::Itself).await?,
+            };
+            let (own_name, target) = (as_path(&source).file_name().filter(|_| into), as_path(&target));
+            let target = own_name.map_or(target.to_owned(), |name| target.join(name));
+            act(&source, bytes(&target)).await.with_context(|| format!("to {}", target.display()))
         })
         .await
     }

@@ -10,14 +10,14 @@ use rankfs_admin::{
 use rankfs_client::Paths;
 use rankfs_proto::{Attr, Core, Errno, Kind, Name, Timestamp, ops::MAX_PAGE_ENTRIES};
 
-pub async fn list(fs: &Paths, path: &[u8], long: bool, heading: bool) -> Result<()> {
+pub async fn list(fs: &Paths, (typed, path): (&[u8], &[u8]), long: bool, heading: bool) -> Result<()> {
     let (client, caller) = (fs.client(), fs.caller());
     let dir = match fs.resolve(path, true).await {
         Ok(entry) if entry.kind == Kind::Directory => entry.handle,
-        _ => return show(fs, path, Some(fs.lstat(path).await?).filter(|_| long)).await,
+        _ => return show(fs, typed, Some(fs.lstat(path).await?).filter(|_| long)).await,
     };
     if heading {
-        say_bytes(&[&printable(path), &b":"[..]].concat())?;
+        say_bytes(&[&printable(typed), &b":"[..]].concat())?;
     }
     let mut next = Some(Name::default());
     while let Some(after) = next {

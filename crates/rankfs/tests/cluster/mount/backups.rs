@@ -92,7 +92,7 @@ fn a_restore_gives_back_the_tree_with_its_contents_though_they_were_deleted_and_
     }
     assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
     let blocks = mounts.blocks_stored().len();
-    mounts.sh("$RANKFS snapshot remove restored");
+    mounts.sh("$RANKFS snapshot remove restored --yes");
     eventually("the backup's blocks are deleted", || mounts.blocks_stored().len() < blocks);
 }
 
@@ -210,7 +210,7 @@ fn a_backup_whose_contents_are_gone_is_refused_and_check_finds_them_missing() {
     mounts.sh(r#"
         head -c 200000 /dev/urandom > a/one/large
         $RANKFS backup aside; rm a/one/large
-        $RANKFS snapshot remove $($RANKFS snapshot list | grep -o 'backup-[0-9]*')
+        $RANKFS snapshot remove --yes $($RANKFS snapshot list | grep -o 'backup-[0-9]*')
     "#);
     eventually("the block is deleted", || mounts.blocks_stored().is_empty());
     mounts.stop();
@@ -239,7 +239,7 @@ fn what_a_restore_needs_outlasts_the_deletions_of_earlier_holders_and_not_those_
     }
     mounts.start_again();
     mounts.sh(
-        "cmp large a/large; cmp small a/small; $RANKFS check; rm a/large; $RANKFS snapshot remove restored",
+        "cmp large a/large; cmp small a/small; $RANKFS check; rm a/large; $RANKFS snapshot remove restored --yes",
     );
     eventually("the block is deleted", || mounts.blocks_stored().is_empty());
 }

@@ -21,7 +21,7 @@ fn du_and_find_go_by_names_across_ranks() {
     assert_eq!((sums(&usage), &usage["directories"]), ([70_305, 70_305 + (1 << 30), 5], &2.into()));
     assert_eq!(sums(&usage["below"][0]), [70_000, 70_000 + (1 << 30), 2]);
     assert_eq!((sums(&usage["owners"][1]), &usage["owners"][1]["id"]), ([300, 300, 1], &1234.into()));
-    assert_eq!(sums(&json(&mounts, "du other")), [5, 5, 1]);
+    assert_eq!(sums(&json(&mounts, "du a/other")), [5, 5, 1]);
 
     mounts.sh(r"cmp <($RANKFS find / -0 | sort -z) <(cd a; find . ! -type d -printf '/%P\0' | sort -z)");
     let found = |tests: &str| mounts.sh(&format!("$RANKFS find /t {tests} | sort"));
@@ -47,10 +47,10 @@ fn find_removes_only_what_is_unused() {
     let said = mounts.sh(r#"cd a; mkdir -p t/env; names="t/old t/open t/read t/env/sealed one/linked"
         for name in $names t/new; do echo x > $name; done
         ln one/linked t/linked; touch -d '60 days ago' $names; $RANKFS seal /t/env > /dev/null
-        test $($RANKFS find / --unused-for 30d --delete --dry-run | wc -l) = 6
-        test $($RANKFS find / --unused-for 30d --unchanged-for 30d | wc -l) = 0
+        test $($RANKFS find / --unused-for 30d --unchanged-for 0s --delete --dry-run | wc -l) = 6
+        test $($RANKFS find / --unused-for 30d | wc -l) = 0
         exec 3>> ../b/t/open; cat ../b/t/read > /dev/null
-        $RANKFS find / --unused-for 30d --delete 2> ../errors | sort
+        $RANKFS find / --unused-for 30d --unchanged-for 0s --delete 2> ../errors | sort
         grep -q 'spared /t/open: it is in use' ../errors; grep -q 'spared /t/env/sealed: it is sealed' ../errors
         cd ../b; find . -type f | sort; $RANKFS check > /dev/null"#);
     let expected =
@@ -61,7 +61,7 @@ fn find_removes_only_what_is_unused() {
 #[test]
 fn find_spares_a_fifo_that_only_a_kernel_knows_to_be_open() {
     Mounts::start().sh("mkfifo a/pipe; touch -d '60 days ago' a/pipe; exec 3<> b/pipe; echo work >&3
-        $RANKFS find / --unused-for 30d --delete 2> errors
+        $RANKFS find / --unused-for 30d --unchanged-for 0s --delete 2> errors
         test -p a/pipe; grep -q 'spared /pipe' errors");
 }
 

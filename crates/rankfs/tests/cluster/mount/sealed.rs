@@ -231,7 +231,7 @@ fn a_name_that_a_mount_lacks_is_not_looked_for_in_the_root() {
         refused 'starting with /' $RANKFS seal data
         cd a/one; $RANKFS seal --remove v1
         refused 'No such file' $RANKFS seal --remove v1; refused 'No such file' $RANKFS seal data
-        refused 'starting with /' $RANKFS seal --name data
+        refused 'no such file' $RANKFS seal --name data
         [[ -e ../v1 ]]; touch ../data/new"
     ));
 }
