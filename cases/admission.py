@@ -31,7 +31,8 @@ DENY_TRACING = r"""
 #include <unistd.h>
 static int refuses(const char *path) {
     int pid; char file[16];
-    return sscanf(path, "/proc/%d/%15s", &pid, file) == 2 && pid != getpid() && !strcmp(file, FILE_NAME);
+    return sscanf(path, "/proc/%d/%15s", &pid, file) == 2 && pid != getpid()
+        && strcmp(file, "stat") && strstr(FILES, file) && !access(SINCE, F_OK);
 }
 #define WRAP(name) int name(const char *path, int flags, ...) { \
     __builtin_va_list rest; __builtin_va_start(rest, flags); \
@@ -43,6 +44,14 @@ WRAP(open) WRAP(open64)
 
 def without(capabilities):
     return ["setpriv", f"--bounding-set={capabilities}"]
+
+
+def denying(cluster, files, since="/"):
+    """Words before a command, after which it cannot open other processes' files of those names once that path exists."""
+    library = cluster.folder / f"{files}.so"
+    build = ["cc", "-shared", "-fPIC", f'-DFILES="{files}"', f'-DSINCE="{since}"', "-xc", "-", "-o", library, "-ldl"]
+    subprocess.run(build, input=DENY_TRACING, text=True, check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def refusal_of(cluster, wrapper, *options):
@@ -69,13 +78,17 @@ def a_mount_that_cannot_trace_does_not_start_and_says_what_it_lacks(cluster, *_)
 
 @case("C2441")
 def a_mount_that_may_look_only_at_itself_does_not_start(cluster, *_):
-    said = {}
-    for file in "syscall", "stack", "mem":
-        library = cluster.folder / f"{file}.so"
-        build = ["cc", "-shared", "-fPIC", f'-DFILE_NAME="{file}"', "-xc", "-", "-o", library, "-ldl"]
-        subprocess.run(build, input=DENY_TRACING, text=True, check=True)
-        said[file] = refusal_of(cluster, ["env", f"LD_PRELOAD={library}"])
+    said = {file: refusal_of(cluster, denying(cluster, file)) for file in ("syscall", "stack", "mem")}
     return all(f"/proc/PID/{file} of its own child" in said[file] for file in said), said
+
+
+@case("C2442")
+def dot_dot_follows_a_move_though_tracing_was_forbidden_after_the_start(cluster, _, b):
+    c = mount_by(cluster, "c", denying(cluster, "syscall,stack,mem", since=cluster.folder / "hardened"))
+    shell(b, "mkdir -p old/job new; touch old/result new/result"), (cluster.folder / "hardened").touch()
+    shell(c / "old/job", f"mv {b}/old/job {b}/new; rm ../result")
+    left = [str(path.relative_to(b)) for path in b.glob("*/result")]
+    return left == ["old/result"], f"it left {left}"
 
 
 def let_users_mount(cluster):

@@ -12,7 +12,7 @@
 | A child alone | Not enough: a parent may look at its own user's child with no privilege |
 | **Three capabilities, and then a child's call, stack and memory** | Chosen (`callers/src/sight.rs`) |
 
-`CAP_DAC_OVERRIDE` is among them because another user's files in `/proc` have mode 400. The old test had missed that too. A policy that allows the child and forbids some other program still passes. That program's call is then unknown, as io_uring's is.
+`CAP_DAC_OVERRIDE` is among them because another user's files in `/proc` have mode 400. The old test had missed that too. A policy that allows the child and forbids some other program still passes. That program's call is then unknown, as io_uring's is. So is every call if tracing is forbidden later, and the deletion had made that unsafe in one place ([C2442](bug-C2442-tracing-is-forbidden-after-the-start.md)).
 
 ## The edges
 | Case | Decision |

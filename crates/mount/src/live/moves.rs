@@ -141,11 +141,14 @@ impl Call {
 
     /// For the check of a directory at which a walk may begin. It fails if the walk would climb to a parent that is no more.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) -> Result<()> {
+        if self.mount.client.snapshot().is_some() {
+            return Ok(());
+        }
         let call = self.clone();
         let mut following = Box::pin(async move {
             let (id, position, level) = call.first_that_has_left(start).await?;
-            // Any other check may be under a lock that the helper needs.
-            let may_walk = callers::stack(call.pid).await.is_some_and(|stack| stack.walks());
+            // Any other check may be under a lock that the helper needs. With no stack to tell, the limit below ends that wait.
+            let may_walk = callers::stack(call.pid).await.is_none_or(|stack| stack.walks());
             if !may_walk || call.mount.kernel.is_the_helper(call.pid) {
                 return None;
             }
@@ -159,6 +162,8 @@ impl Call {
             Ok(refusal) => refusal,
             // The old tree would lead it to another file. Any other path leads to the same by both.
             Err(_) if callers::climbs(self.pid).await => following.await,
+            // Tracing can be forbidden after the mount has started, and then nothing shows which it is.
+            Err(_) if callers::stack(self.pid).await.is_none() => Some(Errno::Stale),
             Err(_) => {
                 let kernel = self.mount.kernel.clone();
                 kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
