@@ -111,7 +111,6 @@ def a_read_only_mount_shows_no_zeros_while_its_helper_is_stopped(cluster, a, b):
 
 
 @case("B21")
-@expected_to_fail
 def a_direct_read_of_the_same_mount_into_a_mapping_outlives_anothers_change(cluster, a, b):
     (b / "input").write_bytes(b"i" * MIB)
     sync(b / "input")

@@ -2,9 +2,11 @@
 
 import mmap
 import os
+import random
 
 from locks import start
-from rig import case, create
+from rig import MIB, case, create
+from stores import read_into_a_mapping_while
 
 PAGE = mmap.PAGESIZE
 FLAG = 63 * PAGE
@@ -38,3 +40,34 @@ def count_lost_flags(a, b, places, rounds, name="f"):
 def no_synced_store_is_lost_beside_write_backs_of_other_pages(cluster, a, b):
     lost = count_lost_flags(a, b, [[0], [PAGE]], 150)
     return not lost, f"{lost} of 150 were lost"
+
+
+def everywhere():
+    return [range(8 + 8 * node, FLAG + PAGE, PAGE) for node in range(2)]
+
+
+@case("B24")
+def no_synced_store_is_lost_beside_write_backs_of_its_own_page(cluster, a, b):
+    lost = count_lost_flags(a, b, [[FLAG + 8], [FLAG + 16]], 40) + count_lost_flags(a, b, everywhere(), 20, "g")
+    return not lost, f"{lost} of 60 were lost"
+
+
+@case("B24")
+def no_synced_store_is_lost_in_a_new_files_first_moments(cluster, a, b):
+    lost = sum(count_lost_flags(a, b, [[0], [PAGE]] if n % 2 else everywhere(), 2, f"f{n}") for n in range(20))
+    return not lost, f"{lost} of 40 were lost"
+
+
+@case("B44")
+def a_direct_read_into_a_mapping_outlives_appends_growth_and_new_readers(cluster, a, b):
+    def change():
+        file = os.open(b / "output", os.O_WRONLY | os.O_APPEND)
+        for _ in range(40):
+            os.write(file, b"x" * 3000), os.fsync(file)
+        os.ftruncate(file, MIB), os.close(file)
+        for at in random.sample(range(MIB // 4, MIB, PAGE), 40):
+            os.pwrite(file := os.open(b / "output", os.O_WRONLY), b"y", at), os.close(file)
+            with open(a / "output", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as seen:
+                assert seen[at] == ord("y")
+
+    return read_into_a_mapping_while(cluster, a, b, change)

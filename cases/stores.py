@@ -47,8 +47,7 @@ def a_direct_read_into_a_mapping_outlives_a_link_and_a_touch(cluster, a, b):
 
 
 @case("B44")
-@expected_to_fail
-def a_direct_read_into_a_mapping_is_lost_to_anothers_change(cluster, a, b):
+def a_direct_read_into_a_mapping_outlives_anothers_change(cluster, a, b):
     def change():
         os.pwrite(file := create(b / "output"), b"x", MIB // 4), os.close(file)
 

@@ -107,6 +107,10 @@ pub enum Breach {
     UnrecalledLoans,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
+    /// A rank goes on counting a range as dropped after its node has leased the file again.
+    RangeStaysDropped,
+    /// A change passes a node's pages, and its author is not told.
+    UntoldPassing,
     /// A truncation does not wait for other nodes to lock the file.
     UnfencedTruncation,
     /// A client says that it holds a lock which it only keeps.

@@ -333,6 +333,20 @@ pub enum ToRank {
     },
     /// It may lapse again. That also goes without saying once the pages have been given up.
     RecallMayLapse(Ino),
+    /// Answers a [`RangeRecall`]. The client gets no page there until it has leased the file again.
+    RangesDropped(Ino, RecallNo),
+    /// The pages of this recall can go only after a write-back, which may be waiting for the recaller. So changes may pass them.
+    MayPass(Ino, RecallNo),
+}
+
+/// Tells a recall from the others that one holder of a rank has made.
+pub type RecallNo = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRecall {
+    pub no: RecallNo,
+    /// Of bytes. They are sorted and apart.
+    pub ranges: Vec<std::ops::Range<u64>>,
 }
 
 impl ToRank {
@@ -444,6 +458,12 @@ pub enum ToClient {
     Accessed(Vec<(Ino, Timestamp)>),
     /// A change of this file waits for `KeepOnlySize` or `ReleasePages`.
     RecallPages(Ino),
+    /// The same for some of its pages, for which `RangesDropped` will do too.
+    RecallRanges(Ino, RangeRecall),
+    /// This client's change has passed another's pages, by its leave. It comes before the change's reply.
+    Passed(Ino, RecallNo),
+    /// Those pages have gone since.
+    PassedAreGone(Ino, RecallNo),
     /// A truncation of this file waits for `ReleasePages`.
     RecallSize(Ino),
     /// This file is leaving the rank, so the lease on its size has ended.

@@ -80,6 +80,7 @@ impl ToRank {
             ToRank::HoldPages(files) => at_most(files, MAX_RESOURCES, Errno::TooBig),
             ToRank::HoldPagesByTokens(tokens) => at_most(tokens, MAX_RESOURCES, Errno::TooBig),
             ToRank::ReleasePages(_) | ToRank::KeepOnlySize(_) => Ok(0),
+            ToRank::RangesDropped(..) | ToRank::MayPass(..) => Ok(0),
             ToRank::MayStore { .. } | ToRank::RecallMayLapse(_) => Ok(0),
             ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
             ToRank::HoldingByTokens { open, tokens, .. } => Ok(at_most(open, MAX_CANDIDATES, Errno::TooBig)?

@@ -1,13 +1,20 @@
 //! Leases on files' pages. See [`PageNews`] and the machine's methods of the same names.
 
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino};
+use std::time::Duration;
+
+use rankfs_proto::{
+    Caller, Core, Errno, Handle, Ino,
+    session::{RangeRecall, RecallNo},
+};
 use tokio::sync::mpsc;
 
 use super::Client;
 use crate::{Read, Result, Value, machine::PageNews};
 
+const LOOK_AT_PASSED_PAGES_EVERY: Duration = Duration::from_millis(1);
+
 impl Client {
-    /// There is at most one piece of news of each kind for each lease.
+    /// There is at most one piece of news for each recall, and one of each other kind for each lease.
     pub fn page_news(&self) -> mpsc::UnboundedReceiver<PageNews> {
         self.0.driver.read(|shell, _| shell.refer_page_news())
     }
@@ -30,6 +37,35 @@ impl Client {
 
     pub fn are_pages_recalled(&self, file: Ino) -> bool {
         self.0.driver.read(|shell, _| shell.machine.are_pages_recalled(file))
+    }
+
+    pub fn recalled_ranges(&self, file: Ino) -> Option<Vec<RangeRecall>> {
+        self.0.driver.read(|shell, _| shell.machine.recalled_ranges(file).map(<[_]>::to_vec))
+    }
+
+    pub fn are_pages_leased(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.are_pages_leased(file))
+    }
+
+    pub fn is_page_lease_unbroken(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.is_page_lease_unbroken(file))
+    }
+
+    pub fn note_ranges_dropped(&self, file: Ino, recall: RecallNo) {
+        self.0.driver.with(|shell, _, out| shell.machine.note_ranges_dropped(file, recall, out));
+    }
+
+    pub fn let_changes_pass(&self, file: Ino, recall: RecallNo) {
+        self.0.driver.with(|shell, _, out| shell.machine.let_changes_pass(file, recall, out));
+    }
+
+    /// Returns once no other node has a page that one of this client's changes of the file has passed so far.
+    pub async fn outwait_passed_pages(&self, file: Ino) {
+        let passed = || self.0.driver.read(|shell, _| shell.machine.passed_recalls(file));
+        let awaited = passed();
+        while !awaited.is_empty() && passed().iter().any(|recall| awaited.contains(recall)) {
+            tokio::time::sleep(LOOK_AT_PASSED_PAGES_EVERY).await;
+        }
     }
 
     pub fn is_size_recalled(&self, file: Ino) -> bool {

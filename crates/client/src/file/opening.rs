@@ -282,6 +282,7 @@ impl File {
     /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Files::sync_as`](super::Files::sync_as).
     pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
+        self.client().outwait_passed_pages(self.handle().ino).await;
         if synced.is_err_and(|errno| errno != Errno::NoSpace) && is_listening.await {
             self.client().hear_through(self.opening, caller);
         }

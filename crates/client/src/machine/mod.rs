@@ -519,7 +519,10 @@ impl ClientMachine {
             ToClient::Accessed(times) => {
                 times.into_iter().for_each(|(ino, at)| session.cache.set_atime(ino, at))
             }
-            ToClient::RecallPages(file) => self.on_recall(rank, file),
+            ToClient::RecallPages(file) => self.on_recall(rank, file, None),
+            ToClient::RecallRanges(file, recall) => self.on_recall(rank, file, Some(recall)),
+            ToClient::Passed(file, no) => _ = self.env.pages.passed.insert((file, rank, no)),
+            ToClient::PassedAreGone(file, no) => _ = self.env.pages.passed.remove(&(file, rank, no)),
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),

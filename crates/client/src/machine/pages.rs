@@ -4,6 +4,9 @@
 //! [`has_page_lease`](ClientMachine::has_page_lease), no other client's change has reached the file, unless this client was out of
 //! touch for [`RECALL_PATIENCE`](rankfs_proto::time::RECALL_PATIENCE). Even then the lease has ended before any read shows that change.
 //!
+//! A recall may name [ranges](ClientMachine::recalled_ranges). The lease then goes on for the other pages, but the owner must take it
+//! again before it gets any new one.
+//!
 //! An owner that gives up its pages may [keep the size](ClientMachine::keep_only_size). With the same exception, no other client then
 //! shortens the file before the owner has released that too.
 //!
@@ -18,7 +21,7 @@ use std::{
 use rankfs_proto::{
     Core, Handle, Ino, Instant, RankId, mark,
     probe::Breach,
-    session::{MAX_RESOURCES, ToRank},
+    session::{MAX_RESOURCES, RangeRecall, RecallNo, ToRank},
 };
 
 use super::{ClientMachine, Out, Ticket, Value, env::Env, link::Link, tokens::Tokens};
@@ -31,7 +34,8 @@ const LOOK_AT_A_RECALL_EVERY: Duration = Duration::from_millis(100);
 /// What the owner must do about a file's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageNews {
-    /// A change is waiting. Drop them, and [release](ClientMachine::release_pages) the lease, or keep only the size.
+    /// A change is waiting. Drop them, and [release](ClientMachine::release_pages) the lease, or keep only the size. If
+    /// only ranges are recalled, it is enough to [drop those](ClientMachine::note_ranges_dropped).
     Recalled(Ino),
     /// A truncation is waiting. Keep programs from going by the size, and then release the lease. It lasts until then.
     SizeRecalled(Ino),
@@ -44,6 +48,8 @@ pub enum PageNews {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Held,
+    /// It covers the pages that the owner has, but for the ranges that have been recalled.
+    Partial,
     OnlySize,
     Doubted,
     Recalled,
@@ -53,7 +59,7 @@ enum State {
 /// these may have overtaken it. They count as if they had come after it.
 #[derive(Default)]
 struct Meanwhile {
-    recalled_by: Vec<RankId>,
+    recalls: Vec<(RankId, Option<RangeRecall>)>,
     is_refused: bool,
 }
 
@@ -61,6 +67,12 @@ struct Meanwhile {
 pub(super) struct PageLeases {
     leases: BTreeMap<Ino, (RankId, State)>,
     asked_for: BTreeMap<Ino, Meanwhile>,
+    /// The unanswered recalls of the leases that are partial. No list is empty.
+    ranges: BTreeMap<Ino, Vec<RangeRecall>>,
+    /// The leases that were partial when they were last granted, and so have missed no change.
+    unbroken: BTreeSet<Ino>,
+    /// Other clients' recalls that this one's changes have passed.
+    pub passed: BTreeSet<(Ino, RankId, RecallNo)>,
     /// Each with the rank that waits.
     size_recalls: BTreeMap<Ino, RankId>,
     storing: BTreeSet<Ino>,
@@ -101,9 +113,17 @@ impl PageLeases {
 
     /// Returns the files that this rank has leased.
     pub fn doubt(&mut self, rank: RankId) -> Vec<Ino> {
+        // A recall's number means nothing on another connection.
+        let put_off = self.asked_for.values_mut().flat_map(|meanwhile| &mut meanwhile.recalls);
+        put_off.filter(|(recaller, _)| *recaller == rank).for_each(|(_, ranges)| *ranges = None);
+        self.passed.retain(|&(_, recaller, _)| recaller != rank);
         let mut files = Vec::new();
         for (&file, (_, state)) in self.leases.iter_mut().filter(|(_, (lessor, _))| *lessor == rank) {
-            if matches!(state, State::Held | State::OnlySize) && !Breach::UndoubtedPages.planted() {
+            if self.ranges.remove(&file).is_some() {
+                *state = State::Recalled;
+                self.news.push_back(PageNews::Recalled(file));
+            } else if !matches!(state, State::Doubted | State::Recalled) && !Breach::UndoubtedPages.planted()
+            {
                 mark!("client: doubts a lease on pages");
                 *state = State::Doubted;
                 self.news.push_back(PageNews::Doubted(file));
@@ -122,6 +142,59 @@ impl ClientMachine {
 
     pub fn are_pages_recalled(&self, file: Ino) -> bool {
         matches!(self.env.pages.leases.get(&file), Some((_, State::Recalled)))
+            || self.env.pages.ranges.contains_key(&file)
+    }
+
+    /// None if all the pages are recalled.
+    pub fn recalled_ranges(&self, file: Ino) -> Option<&[RangeRecall]> {
+        let are_all = matches!(self.env.pages.leases.get(&file), Some((_, State::Recalled)));
+        (!are_all).then(|| self.env.pages.ranges.get(&file).map_or(&[][..], Vec::as_slice))
+    }
+
+    /// Whether the pages that the owner has are under a lease, though new ones may not be.
+    pub fn are_pages_leased(&self, file: Ino) -> bool {
+        self.has_page_lease(file) || matches!(self.env.pages.leases.get(&file), Some((_, State::Partial)))
+    }
+
+    /// For a lease that has just been taken: whether every change since the last has recalled its pages. The others are then
+    /// right, whatever the file's version.
+    pub fn is_page_lease_unbroken(&self, file: Ino) -> bool {
+        self.env.pages.unbroken.contains(&file)
+    }
+
+    /// Once nothing can read the pages of this recall any more.
+    pub fn note_ranges_dropped(&mut self, file: Ino, recall: RecallNo, out: &mut Out) {
+        let PageLeases { leases, ranges, owed, size_recalls, .. } = &mut self.env.pages;
+        let (Some(open), Some(&(rank, _))) = (ranges.get_mut(&file), leases.get(&file)) else { return };
+        open.retain(|it| it.no != recall);
+        if open.is_empty() {
+            ranges.remove(&file);
+            if !size_recalls.contains_key(&file) {
+                owed.remove(&file);
+            }
+        }
+        self.tell_lessor(rank, ToRank::RangesDropped(file, recall));
+        out.append(&mut self.env.out);
+    }
+
+    /// For a recall whose pages may be unable to go before its change has been made.
+    pub fn let_changes_pass(&mut self, file: Ino, recall: RecallNo, out: &mut Out) {
+        if let Some(&(rank, State::Partial)) = self.env.pages.leases.get(&file) {
+            self.tell_lessor(rank, ToRank::MayPass(file, recall));
+            out.append(&mut self.env.out);
+        }
+    }
+
+    /// The recalls of other clients' pages that this one's changes of the file have passed, and that are still unanswered.
+    /// Until they are, a program must not be told that it has synced: a store to such a page could be lost.
+    ///
+    /// There are none while the size is recalled. Those pages may then be waiting for a truncation, and that for the sync's lock.
+    pub fn passed_recalls(&self, file: Ino) -> Vec<(RankId, RecallNo)> {
+        let passed = self.env.pages.passed.range((file, 0, 0)..=(file, RankId::MAX, RecallNo::MAX));
+        passed
+            .filter(|_| !self.is_size_recalled(file) && !self.has_stopped())
+            .map(|&(_, rank, recall)| (rank, recall))
+            .collect()
     }
 
     pub fn is_size_recalled(&self, file: Ino) -> bool {
@@ -146,7 +219,7 @@ impl ClientMachine {
     }
 
     fn announce_storing(&mut self, file: Ino) {
-        if let Some(&(rank, State::Held | State::Doubted)) = self.env.pages.leases.get(&file)
+        if let Some(&(rank, State::Held | State::Partial | State::Doubted)) = self.env.pages.leases.get(&file)
             && self.env.pages.storing.contains(&file)
         {
             self.tell_lessor(rank, ToRank::MayStore { file, token: self.tokens.get(file) });
@@ -168,7 +241,12 @@ impl ClientMachine {
             owed.looks_left > 0
         });
         for (file, rank) in over {
-            self.tell_lessor(rank, ToRank::RecallMayLapse(file));
+            let passable: Vec<_> =
+                self.recalled_ranges(file).unwrap_or_default().iter().map(|it| it.no).collect();
+            if passable.is_empty() || self.is_size_recalled(file) {
+                self.tell_lessor(rank, ToRank::RecallMayLapse(file));
+            }
+            passable.into_iter().for_each(|recall| self.tell_lessor(rank, ToRank::MayPass(file, recall)));
         }
         self.env.pages.owed.values().map(|owed| owed.look_at).min().inspect(|&next| self.env.wake_by(next));
     }
@@ -176,6 +254,8 @@ impl ClientMachine {
     /// Once nothing can read the file's pages any more, or go by its size.
     pub fn release_pages(&mut self, file: Ino, out: &mut Out) {
         self.env.pages.owed.remove(&file);
+        self.env.pages.ranges.remove(&file);
+        self.env.pages.unbroken.remove(&file);
         let (lease, recaller) =
             (self.env.pages.leases.remove(&file), self.env.pages.size_recalls.remove(&file));
         if let (Some((rank, State::Held)), None) = (lease, recaller)
@@ -193,6 +273,7 @@ impl ClientMachine {
     pub fn keep_only_size(&mut self, file: Ino, out: &mut Out) {
         let Some((rank, state)) = self.env.pages.leases.get_mut(&file) else { return };
         *state = State::OnlySize;
+        self.env.pages.ranges.remove(&file);
         if !self.env.pages.size_recalls.contains_key(&file) {
             self.env.pages.owed.remove(&file);
         }
@@ -205,6 +286,7 @@ impl ClientMachine {
     /// Returns the file's core if the lease needs no query. That is so if the core is cached: a change must revoke that, and
     /// our answer to the revoke travels behind our claim. A rank cannot check a claim, so it takes none from a confined client.
     pub(super) fn claim_pages(&mut self, file: Handle, alone: bool) -> Option<Core> {
+        self.env.pages.unbroken.remove(&file.ino);
         let rank = self.routes.rank_of(file);
         let is_new = self.env.pages.leases.get(&file.ino).is_none_or(|&it| it == (rank, State::OnlySize));
         let may_claim = is_new && !alone && !self.env.config.confined && self.env.config.snapshot.is_none();
@@ -230,28 +312,46 @@ impl ClientMachine {
         rank: RankId,
         result: Result<Value>,
     ) {
-        let Meanwhile { recalled_by, is_refused } =
-            self.env.pages.asked_for.remove(&file).unwrap_or_default();
+        let Meanwhile { recalls, is_refused } = self.env.pages.asked_for.remove(&file).unwrap_or_default();
         if result.is_ok() && !is_refused && self.env.config.snapshot.is_none() {
+            let is_recalled = self.env.pages.ranges.contains_key(&file);
             let older = self.env.pages.leases.insert(file, (rank, State::Held));
+            if older == Some((rank, State::Partial)) {
+                self.env.pages.unbroken.insert(file);
+            }
+            // The owner had not heard of that recall when it asked.
+            if is_recalled && older == Some((rank, State::Partial)) {
+                self.env.pages.leases.insert(file, (rank, State::Partial));
+            } else {
+                self.env.pages.ranges.remove(&file);
+            }
             older
                 .into_iter()
                 .filter(|&(other, _)| other != rank)
                 .for_each(|(other, _)| self.send_release(other, file));
             self.announce_storing(file);
         }
-        recalled_by.into_iter().for_each(|rank| self.on_recall(rank, file));
+        recalls.into_iter().for_each(|(rank, ranges)| self.on_recall(rank, file, ranges));
         self.env.finish(ticket, result);
     }
 
-    pub(super) fn on_recall(&mut self, rank: RankId, file: Ino) {
+    /// With no ranges, it is for all the pages.
+    pub(super) fn on_recall(&mut self, rank: RankId, file: Ino, recall: Option<RangeRecall>) {
         PageLeases::note_recall(&mut self.env, rank, file);
-        let PageLeases { leases, asked_for, news, .. } = &mut self.env.pages;
+        let PageLeases { leases, asked_for, ranges, news, .. } = &mut self.env.pages;
         if let Some(meanwhile) = asked_for.get_mut(&file) {
             mark!("client: a recall of pages comes while their lease is asked for");
-            meanwhile.recalled_by.push(rank);
+            meanwhile.recalls.push((rank, recall));
         } else if let Some((_, state)) = leases.get_mut(&file).filter(|(lessor, _)| *lessor == rank) {
-            if std::mem::replace(state, State::Recalled) != State::Recalled {
+            if let (Some(recall), State::Held | State::Partial) = (recall, *state) {
+                *state = State::Partial;
+                let open = ranges.entry(file).or_default();
+                if !open.contains(&recall) {
+                    open.push(recall);
+                    news.push_back(PageNews::Recalled(file));
+                }
+            } else if std::mem::replace(state, State::Recalled) != State::Recalled {
+                ranges.remove(&file);
                 news.push_back(PageNews::Recalled(file));
             }
         } else {
@@ -281,6 +381,7 @@ impl ClientMachine {
     /// The rank has no room to track it. The owner does without, and so compares versions whenever it would have relied on it.
     pub(super) fn on_pages_refused(&mut self, file: Ino) {
         self.env.pages.asked_for.entry(file).and_modify(|meanwhile| meanwhile.is_refused = true);
+        self.env.pages.unbroken.remove(&file);
         if !self.are_pages_recalled(file) {
             self.env.pages.leases.remove(&file);
         }

@@ -51,6 +51,9 @@ impl Seen {
             Revoke { .. }
             | Accessed(_)
             | RecallPages(_)
+            | RecallRanges(..)
+            | Passed(..)
+            | PassedAreGone(..)
             | RecallSize(_)
             | SizeUnleased(_)
             | PagesRefused(_) => {}

@@ -343,6 +343,9 @@ impl Call {
             flushing,
             self.pass_on_before_the_end(file, &open, lock_owner)
         );
+        if open.access.write {
+            self.mount.client.outwait_passed_pages(open.file.handle().ino).await;
+        }
         settled.and(flushed).and(unlocked)
     }
 

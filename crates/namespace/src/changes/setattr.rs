@@ -124,6 +124,7 @@ pub fn drop_privileges(view: &mut View, caller: &Caller, file: &mut Node) -> Ste
 fn truncate(view: &mut View, author: &Author, file: &mut Node, size: u64) -> Step<()> {
     require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     view.plan.shortens = size < file.core().size;
+    view.plan.sizes = Some((file.core().size, size));
     file.inode.core.version += 1;
     view.erase(file, author.client, size..u64::MAX, Room::MOST)?;
     file.inode.core.resize(size, 0);

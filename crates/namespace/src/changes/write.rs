@@ -60,6 +60,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     }
 
     file.inode.core.version += 1;
+    let old_size = file.core().size;
     match &write.kind {
         WriteKind::Place => place(view, author, &mut file, write)?,
         WriteKind::Rewrite { changed } => {
@@ -85,6 +86,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         }
     }
     file.inode.core.resize(file.core().size.max(write.min_size), 0);
+    view.plan.sizes = Some((old_size, file.core().size));
 
     // Nothing shows that a compaction holds the same bytes, so it may no more keep privileges than a write may.
     let had_privileges = drop_privileges(view, author.caller, &mut file)?;

@@ -31,6 +31,8 @@ pub struct Plan {
     pub safe_only: bool,
     /// It makes a file shorter.
     pub shortens: bool,
+    /// The sizes before and after, if it writes or truncates a file.
+    pub sizes: Option<(u64, u64)>,
     /// About how many of a file's stored bytes it erases.
     pub erased_bytes: u64,
     /// Its author has no business in one of the directories that it touches.

@@ -64,7 +64,7 @@ impl Coherence {
         if let Some(session) = self.sessions.remove(&no) {
             self.capabilities.close_cache(session.cache);
             self.drop_revokes(cx, no, session.revokes);
-            self.pages.end_session(cx, no);
+            self.end_leases_of(cx, no);
         }
         let seq = cx.db.submitted() + 1;
         if is_evicted || self.absent.contains(no) {

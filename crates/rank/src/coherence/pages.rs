@@ -1,6 +1,6 @@
 //! Leases on the pages that a node's kernel keeps of a file.
 //!
-//! A change of a file's contents first *recalls* every other session's lease, and waits until each has been released.
+//! A change of a file's contents first *recalls* the [ranges] that it alters from every other session, and waits until they are gone.
 //! This is apart from the capabilities, since a node may take long to drop its pages, and may have to commit some first.
 //! Its other revokes must not queue behind that.
 //!
@@ -12,6 +12,7 @@
 //!
 //! A lease also covers the file's [size](sizes), which only a truncation that shortens it recalls.
 
+mod ranges;
 mod sizes;
 mod storers;
 
@@ -30,11 +31,12 @@ use rankfs_proto::{
     mark,
     ops::{Change, SetAttr, WriteKind},
     probe::Breach,
-    session::ToClient,
+    session::{RangeRecall, RecallNo, ToClient},
     time::RECALL_PATIENCE,
 };
 
 use self::{
+    ranges::{Ranges, Recall, Recalls},
     sizes::Truncation,
     storers::{LOOK_AT_STORERS_EVERY, Silence},
 };
@@ -58,6 +60,9 @@ pub struct PageLeases {
     /// The same for the files of a change that is waiting for others of its files.
     kept_free: HashMap<Ino, Instant>,
     truncations: HashMap<Ino, Truncation>,
+    /// The files that have an unanswered recall.
+    owed: BTreeSet<Ino>,
+    last_recall: RecallNo,
 }
 
 #[derive(Default)]
@@ -66,6 +71,8 @@ struct Leases {
     holders: BTreeSet<SessionNo>,
     unrecalled: BTreeSet<SessionNo>,
     recalled: BTreeSet<SessionNo>,
+    /// For all that are recalled, and for the others that have dropped a range.
+    asked: BTreeMap<SessionNo, Recalls>,
     /// Those of both sets that may store to their pages, each with the time at which its recall would have lapsed, once it has.
     storers: BTreeMap<SessionNo, Option<Instant>>,
 }
@@ -126,44 +133,95 @@ impl PageLeases {
         self.files.get(&file).into_iter().flat_map(|leases| leases.holders.iter().copied())
     }
 
-    fn end(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
-        self.sessions.entry(no).and_modify(|holder| _ = holder.files.remove(&file));
-        self.note_pages_dropped(cx, no, file);
-        self.note_size_answered(cx, no, file);
-        if self.files.get_mut(&file).is_some_and(|it| it.holders.remove(&no) && it.holders.is_empty()) {
-            self.files.remove(&file);
-        }
+    /// Whether the session's next query for a lease must not wait: it has all the pages, or puts a recall off until the answer.
+    fn is_at_hand(&self, no: SessionNo, file: Ino) -> bool {
+        self.files.get(&file).is_some_and(|it| {
+            it.recalled.contains(&no) || (it.unrecalled.contains(&no) && !it.asked.contains_key(&no))
+        })
     }
+}
 
-    fn note_pages_dropped(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
-        let Some(leases) = self.files.get_mut(&file) else { return };
-        leases.unrecalled.remove(&no);
-        leases.storers.remove(&no);
-        // The last may be the author of one of the waiting changes, which does not wait for itself.
-        if leases.recalled.remove(&no) && leases.recalled.len() <= 1 {
-            if leases.recalled.is_empty() {
-                self.recalls.insert(file, cx.now.instant + TURN);
-            }
-            cx.tasks.wake(Wait::Recalled(file));
-        }
-    }
-
-    pub(super) fn end_session(&mut self, cx: &mut Context, no: SessionNo) {
-        let files = self.sessions.remove(&no).unwrap_or_default().files;
-        files.into_iter().for_each(|file| self.end(cx, no, file));
+impl Leases {
+    /// The sessions that a change of these ranges must wait for.
+    fn awaited(&self, ranges: &Ranges) -> impl Iterator<Item = SessionNo> {
+        self.recalled.iter().copied().filter(|no| self.asked[no].holds_up(ranges))
     }
 }
 
 impl Coherence {
+    fn end_lease(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.pages.sessions.entry(no).and_modify(|holder| _ = holder.files.remove(&file));
+        self.note_pages_dropped(cx, no, file);
+        self.pages.note_size_answered(cx, no, file);
+        if self.pages.files.get_mut(&file).is_some_and(|it| it.holders.remove(&no) && it.holders.is_empty()) {
+            self.pages.files.remove(&file);
+        }
+    }
+
+    pub(super) fn end_leases_of(&mut self, cx: &mut Context, no: SessionNo) {
+        let files = self.pages.sessions.remove(&no).unwrap_or_default().files;
+        files.into_iter().for_each(|file| self.end_lease(cx, no, file));
+    }
+
+    fn note_pages_dropped(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        let Some(leases) = self.pages.files.get_mut(&file) else { return };
+        leases.unrecalled.remove(&no);
+        leases.recalled.remove(&no);
+        leases.storers.remove(&no);
+        for recall in leases.asked.remove(&no).unwrap_or_default().open {
+            self.end_recall(cx, file, recall);
+        }
+    }
+
+    pub fn note_ranges_dropped(&mut self, cx: &mut Context, no: SessionNo, file: Ino, answered: RecallNo) {
+        let Some(leases) = self.pages.files.get_mut(&file) else { return };
+        let Some(asked) = leases.asked.get_mut(&no) else { return };
+        let Some(recall) = asked.open.extract_if(.., |it| it.no == answered).next() else { return };
+        asked.dropped.extend(recall.ranges.iter().cloned());
+        if asked.open.is_empty() {
+            leases.recalled.remove(&no);
+            leases.unrecalled.insert(no);
+        }
+        if asked.open.iter().all(|it| cx.now.instant < it.lapses) {
+            leases.storers.entry(no).and_modify(|overdue| *overdue = None);
+        }
+        self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
+        self.end_recall(cx, file, recall);
+    }
+
+    pub fn let_changes_pass(&mut self, cx: &mut Context, no: SessionNo, file: Ino, recall: RecallNo) {
+        let asked = self.pages.files.get_mut(&file).and_then(|leases| leases.asked.get_mut(&no));
+        if let Some(recall) = asked.and_then(|asked| asked.open.iter_mut().find(|it| it.no == recall)) {
+            recall.passed_by.get_or_insert_default();
+            cx.tasks.wake(Wait::Recalled(file));
+        }
+    }
+
+    /// For one that has been taken off its session's list.
+    fn end_recall(&mut self, cx: &mut Context, file: Ino, recall: Recall) {
+        for &author in recall.passed_by.iter().flatten() {
+            self.tell(cx, author, ToClient::PassedAreGone(file, recall.no));
+        }
+        let PageLeases { files, recalls, owed, .. } = &mut self.pages;
+        let leases = &files[&file];
+        if leases.recalled.is_empty() {
+            owed.remove(&file);
+            recalls.entry(file).and_modify(|until| *until = cx.now.instant + TURN);
+        }
+        // A change need not try again after each of thousands of answers. It does not wait for its own author, which may be the last.
+        let covers = |it: &Recall| it.passed_by.is_none() && it.ranges == recall.ranges;
+        if leases.recalled.iter().filter(|no| leases.asked[no].open.iter().any(covers)).nth(1).is_none() {
+            cx.tasks.wake(Wait::Recalled(file));
+        }
+    }
+
     /// A waiting change goes before new leases, or readers could hold it up for ever. A session that has the lease already
     /// does not wait, since it puts a recall off until it has its answer. Nor does one that is trying to lock the file.
     pub fn await_turn_for_pages(&self, no: SessionNo, file: Ino) -> Progress<()> {
-        let PageLeases { files, recalls, kept_free, truncations, .. } = &self.pages;
-        let has_pages =
-            files.get(&file).is_some_and(|it| it.unrecalled.contains(&no) || it.recalled.contains(&no));
+        let PageLeases { recalls, kept_free, truncations, .. } = &self.pages;
         let is_change_waiting =
             recalls.contains_key(&file) || kept_free.contains_key(&file) || truncations.contains_key(&file);
-        if is_change_waiting && !has_pages && !self.pages.is_size_recalled(no, file) {
+        if is_change_waiting && !self.pages.is_at_hand(no, file) && !self.pages.is_size_recalled(no, file) {
             mark!("rank: a lease on pages waits for a change");
             return Err(Wait::Recalled(file).into());
         }
@@ -196,16 +254,25 @@ impl Coherence {
         }
         let leases = self.pages.files.entry(file).or_default();
         leases.holders.insert(no);
-        if leases.recalled.contains(&no) {
-            self.tell(cx, no, ToClient::RecallPages(file));
-        } else {
+        let Some(asked) = leases.asked.get_mut(&no).filter(|_| leases.recalled.contains(&no)) else {
+            if !Breach::RangeStaysDropped.planted() {
+                leases.asked.remove(&no);
+            }
             leases.unrecalled.insert(no);
+            return;
+        };
+        let dropped = std::mem::take(&mut asked.dropped);
+        let again: Vec<_> = asked.open.iter().map(|recall| message_for(file, recall)).collect();
+        again.into_iter().for_each(|message| self.tell(cx, no, message));
+        // This lease has gone before the waiting changes. If each asked for its range by itself, they might take turns for ever.
+        if self.pages.recalls.contains_key(&file) && !dropped.is_empty() {
+            self.send_recall(cx, no, file, dropped);
         }
     }
 
     pub fn release_pages(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
-        self.pages.end(cx, no, file);
+        self.end_lease(cx, no, file);
     }
 
     pub fn keep_only_size(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
@@ -214,7 +281,7 @@ impl Coherence {
             self.tell(cx, no, ToClient::SizeUnleased(file));
         }
         self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
-        self.pages.note_pages_dropped(cx, no, file);
+        self.note_pages_dropped(cx, no, file);
     }
 
     /// Waits until no other node has pages that the plan would make wrong, and until `revoked`, which runs side by side with that.
@@ -237,7 +304,12 @@ impl Coherence {
         {
             return Err(Wait::Recalled(file).into());
         }
-        let recalled = self.recall_files(cx, &files, revoked);
+        let ranges = match (cause, &files[..]) {
+            (Cause::Change(_, change), [(_, Some(_))]) => ranges::altered_by(change, plan),
+            (_, []) => return revoked,
+            _ => ranges::all(),
+        };
+        let recalled = self.recall_files(cx, &files, &ranges, revoked);
         if recalled.is_err() && files.len() > 1 {
             // It needs them all free at once, and comes again when the recall that it waits for has ended or lapsed.
             let until = cx.now.instant + 2 * RECALL_PATIENCE;
@@ -259,43 +331,100 @@ impl Coherence {
         Ok(())
     }
 
-    /// The same for these files, each with the session that keeps its lease.
-    pub fn recall_files(
+    /// For a session that wants the lease for itself alone.
+    pub fn recall_from_others(&mut self, cx: &mut Context, no: SessionNo, file: Ino) -> Progress<()> {
+        self.recall_files(cx, &[(file, Some(no))], &ranges::all(), Ok(()))
+    }
+
+    /// Each file comes with the session that keeps its pages, if the change has an author.
+    fn recall_files(
         &mut self,
         cx: &mut Context,
         files: &[(Ino, Option<SessionNo>)],
+        ranges: &Ranges,
         revoked: Progress<()>,
     ) -> Progress<()> {
-        files.iter().for_each(|&(file, spared)| self.recall(cx, file, spared));
+        let mut awaited = None;
         for &(file, spared) in files {
-            let mut recalled = self.pages.files.get(&file).into_iter().flat_map(|leases| &leases.recalled);
-            if recalled.any(|&no| Some(no) != spared) && !Breach::NoRecall.planted() {
-                return Err(Wait::Recalled(file).into());
+            self.recall(cx, file, spared, ranges);
+            let leases = self.pages.files.get(&file).filter(|_| !Breach::NoRecall.planted());
+            if leases.is_some_and(|leases| leases.awaited(ranges).any(|no| Some(no) != spared)) {
+                self.pages.recalls.insert(file, cx.now.instant + RECALL_PATIENCE);
+                awaited.get_or_insert(file);
             }
         }
-        revoked?;
-        for &(file, _) in files {
-            if self.pages.files.get(&file).is_none_or(|leases| leases.recalled.is_empty()) {
-                self.pages.recalls.remove(&file);
+        awaited.map_or(revoked, |file| Err(Wait::Recalled(file).into()))?;
+        for &(file, author) in files {
+            author.inspect(|&author| self.tell_of_passing(cx, author, file, ranges));
+            // Leases get their turn too. A change that is still waiting holds up those that come after it.
+            if self.pages.recalls.remove(&file).is_some() {
                 cx.tasks.wake(Wait::Recalled(file));
             }
         }
         Ok(())
     }
 
-    fn recall(&mut self, cx: &mut Context, file: Ino, spared: Option<SessionNo>) {
-        let holders = self.pages.files.get(&file).into_iter().flat_map(|leases| &leases.unrecalled);
-        for no in holders.copied().filter(|&no| Some(no) != spared).collect::<Vec<_>>() {
+    fn recall(&mut self, cx: &mut Context, file: Ino, spared: Option<SessionNo>, ranges: &Ranges) {
+        let is_quiet = !self.pages.recalls.contains_key(&file);
+        let Some(leases) = self.pages.files.get_mut(&file) else { return };
+        let mut wanted = Vec::new();
+        for &no in leases.unrecalled.iter().chain(&leases.recalled).filter(|&&no| Some(no) != spared) {
+            let Some(asked) = leases.asked.get_mut(&no) else {
+                wanted.push((no, ranges.clone()));
+                continue;
+            };
+            if is_quiet && asked.open.is_empty() {
+                asked.forget_beyond_bound();
+            }
+            let unasked = asked.unasked(ranges);
+            // Only this is answered by giving the lease up, as a file that moves needs.
+            let is_all_owed = asked.open.iter().any(|it| ranges::is_all(&it.ranges));
+            wanted.push((no, if ranges::is_all(ranges) && !is_all_owed { ranges.clone() } else { unasked }));
+        }
+        for (no, ranges) in wanted.into_iter().filter(|(_, ranges)| !ranges.is_empty()) {
             mark!("rank: recalls a lease on pages");
-            self.tell(cx, no, ToClient::RecallPages(file));
             if self.is_gone_deaf(no, file, cx.now.instant) {
-                self.pages.note_pages_dropped(cx, no, file);
-            } else if let Some(leases) = self.pages.files.get_mut(&file) {
-                leases.unrecalled.remove(&no);
-                leases.recalled.insert(no);
-                self.pages.recalls.insert(file, cx.now.instant + RECALL_PATIENCE);
+                self.lapse(cx, no, file);
+                continue;
+            }
+            // It may be waiting for a lease, and would put this off until then.
+            if !self.pages.is_at_hand(no, file) {
+                cx.tasks.wake(Wait::Recalled(file));
+            }
+            self.send_recall(cx, no, file, ranges);
+        }
+    }
+
+    fn send_recall(&mut self, cx: &mut Context, no: SessionNo, file: Ino, ranges: Ranges) {
+        self.pages.last_recall += 1;
+        let lapses = cx.now.instant + RECALL_PATIENCE;
+        let recall = Recall { no: self.pages.last_recall, ranges, lapses, passed_by: None };
+        self.tell(cx, no, message_for(file, &recall));
+        let leases = self.pages.files.get_mut(&file).expect("the session has a lease");
+        leases.unrecalled.remove(&no);
+        leases.recalled.insert(no);
+        leases.asked.entry(no).or_default().open.push(recall);
+        self.pages.owed.insert(file);
+    }
+
+    fn tell_of_passing(&mut self, cx: &mut Context, author: SessionNo, file: Ino, ranges: &Ranges) {
+        let Some(Leases { recalled, asked, .. }) = self.pages.files.get_mut(&file) else { return };
+        let mut passed = Vec::new();
+        for no in recalled.iter().filter(|&&no| no != author && !Breach::UntoldPassing.planted()) {
+            for recall in asked.get_mut(no).into_iter().flat_map(|it| &mut it.open) {
+                if recall.overlaps(ranges) && recall.passed_by.as_mut().is_some_and(|it| it.insert(author)) {
+                    mark!("rank: a change passes pages that are being written back");
+                    passed.push(recall.no);
+                }
             }
         }
+        passed.into_iter().for_each(|recall| self.tell(cx, author, ToClient::Passed(file, recall)));
+    }
+
+    /// The rank stops counting any of the node's pages, so those must all go.
+    fn lapse(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.tell(cx, no, ToClient::RecallPages(file));
+        self.note_pages_dropped(cx, no, file);
     }
 
     /// A dead node costs one wait, and not one for each file that it had read.
@@ -313,14 +442,17 @@ impl Coherence {
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
             self.pages.recalls.remove(&file);
             cx.tasks.wake(Wait::Recalled(file));
-            for no in self.pages.files.get(&file).map(|leases| leases.recalled.clone()).unwrap_or_default() {
-                if self.pages.waits_for_storer(no, file, cx.now.instant, &silence) {
-                    self.pages.recalls.insert(file, cx.now.instant + LOOK_AT_STORERS_EVERY);
-                    continue;
+        }
+        let now = cx.now.instant;
+        for file in self.pages.owed.clone() {
+            let leases = &self.pages.files[&file];
+            let overdue = leases.recalled.iter().filter(|no| leases.asked[no].open[0].lapses <= now);
+            for no in overdue.copied().collect::<Vec<_>>() {
+                if !self.pages.waits_for_storer(no, file, now, &silence) {
+                    mark!("rank: a recall of pages lapses unanswered");
+                    self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
+                    self.lapse(cx, no, file);
                 }
-                mark!("rank: a recall of pages lapses unanswered");
-                self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
-                self.pages.note_pages_dropped(cx, no, file);
             }
         }
     }
@@ -330,6 +462,16 @@ impl Coherence {
             cx.send_without_lease(conn, message);
         }
     }
+}
+
+fn message_for(file: Ino, recall: &Recall) -> ToClient {
+    if ranges::is_all(&recall.ranges) {
+        return ToClient::RecallPages(file);
+    }
+    ToClient::RecallRanges(
+        file,
+        RangeRecall { no: recall.no, ranges: recall.ranges.iter().cloned().collect() },
+    )
 }
 
 /// Whether an inode's new row keeps it on this rank.

@@ -279,6 +279,8 @@ impl Rank {
             }
             ToRank::RecallMayLapse(file) => coherence.end_storer(no, file),
             ToRank::ReleasePages(file) => coherence.release_pages(cx, no, file),
+            ToRank::RangesDropped(file, recall) => coherence.note_ranges_dropped(cx, no, file, recall),
+            ToRank::MayPass(file, recall) => coherence.let_changes_pass(cx, no, file, recall),
             ToRank::KeepOnlySize(file) => coherence.keep_only_size(cx, no, file),
             ToRank::Holding { census, open } => background.count_open(
                 cx,

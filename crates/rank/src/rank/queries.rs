@@ -116,7 +116,7 @@ impl Rank {
         }
         if let (Some((file, alone)), Answer::Node(_)) = (pages_of, &answer) {
             if alone {
-                self.coherence.recall_files(cx, &[(file, Some(task.session))], Ok(()))?;
+                self.coherence.recall_from_others(cx, task.session, file)?;
             }
             self.coherence.lease_pages(cx, task.session, file);
         }

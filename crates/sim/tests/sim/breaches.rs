@@ -323,6 +323,16 @@ fn storer_is_passed() {
 }
 
 #[test]
+fn range_stays_dropped() {
+    is_noticed_by_script(Breach::RangeStaysDropped, crate::page_ranges::calm_races);
+}
+
+#[test]
+fn untold_passing() {
+    is_noticed_by_script(Breach::UntoldPassing, crate::page_ranges::calm_races);
+}
+
+#[test]
 fn undoubted_pages() {
     is_noticed_by_script(Breach::UndoubtedPages, page_leases::only_a_recall_is_lost);
 }

@@ -39,6 +39,7 @@ mod overtaken;
 mod packs;
 mod page_leases;
 mod programs;
+mod page_ranges;
 mod quotas;
 mod rate_limits;
 mod readers;

@@ -445,7 +445,7 @@ fn a_storer_that_is_in_touch_and_cannot_drop_its_pages_costs_a_second() {
     scene.end();
 }
 
-fn break_connections(scene: &mut Scene, client: ClientId) {
+pub fn break_connections(scene: &mut Scene, client: ClientId) {
     let (node, with) = (scene.clients[client], scene.servers.clone());
     let reset = scene.inflict(Fault::Reset { node, with });
     scene.lift(reset);

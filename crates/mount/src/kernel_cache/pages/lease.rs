@@ -23,7 +23,7 @@ pub(super) struct Lease {
     pub losses: u64,
     /// The pages must go before anybody opens the file, whatever its version.
     pub is_spoilt: bool,
-    /// How often it has been given back.
+    /// How often all or some of it has been given back.
     pub releases: u64,
     /// When the file last lost it while it had readers.
     pub recalled_at: Option<Instant>,
@@ -33,8 +33,11 @@ pub(super) struct Lease {
     /// A touch has the file's lock, and will bring the next size.
     may_release_size: bool,
     is_release_planned: bool,
-    /// It has been given back, and the pages have yet to go.
-    pub is_outlived: bool,
+    /// The recalls whose changes have been let past pages that have yet to go.
+    pub passed: u32,
+    pub recalls_heard: u64,
+    /// Since it was last granted.
+    pub ranges_recalled: usize,
     /// For one task at a time to take it or give it back.
     turns: Option<Arc<Mutex<()>>>,
 }
@@ -57,6 +60,8 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
                 }
                 return;
             }
+            // Whoever has the turn may be answering other recalls, which wait for this one.
+            pages.change(|state| state.lease.recalls_heard += 1);
             let turn = pages.turn().await;
             if pages.with(|state| state.readers == 0 && !state.lease.guards_appends) {
                 pages.release(&turn, file);
@@ -123,7 +128,7 @@ impl Pages {
 
     /// Whether this node has let another's change go past pages that it still has.
     pub fn are_knowingly_stale(&self) -> bool {
-        self.with(|state| state.lease.is_outlived)
+        self.with(|state| state.lease.passed > 0)
     }
 
     pub(super) fn is_append_guarded(&self) -> bool {
@@ -178,8 +183,9 @@ impl Pages {
             if is_spoilt {
                 pages.sweep_all().await;
             }
-            pages.answer_recall(&turn, pages.handle()?.ino).await;
-            if pages.with(|state| state.may_have_pages) {
+            let file = pages.handle()?.ino;
+            pages.answer_recall(&turn, file).await;
+            if pages.with(|state| state.may_have_pages) && !pages.cache.client.are_pages_leased(file) {
                 pages.take(&turn).await?;
             }
             Ok(())
@@ -193,10 +199,15 @@ impl Pages {
         if !self.cache.client.has_page_lease(file.ino) {
             self.with(|state| state.lease.guards_appends = false);
             let version = Some(self.cache.client.lease_pages(&Caller::root(), file, false).await?.version);
-            if self.with(|state| state.may_have_pages && state.lease.version != version) {
+            let is_unbroken = self.cache.client.is_page_lease_unbroken(file.ino);
+            if !is_unbroken && self.with(|state| state.may_have_pages && state.lease.version != version) {
                 self.sweep_all().await;
             }
-            self.with(|state| state.lease.version = version);
+            // A recall that has come meanwhile may have lapsed before the grant, and its pages may stay if the file is closed.
+            if !is_unbroken || !self.cache.client.are_pages_recalled(file.ino) {
+                self.with(|state| state.lease.version = version);
+            }
+            self.with(|state| state.lease.ranges_recalled = 0);
         }
         // The next recall may be here already, and those who have waited for the lease must get something for it.
         Ok(self.change(|state| {
@@ -206,6 +217,10 @@ impl Pages {
     }
 
     async fn answer_recall(&self, turn: &Turn, file: Ino) {
+        let may_keep_some = !self.with(|state| state.lease.guards_appends);
+        if may_keep_some && self.drop_recalled_ranges(file).await {
+            return;
+        }
         if self.cache.client.are_pages_recalled(file) {
             if self.with(|state| state.lease.guards_appends) {
                 self.with(|state| state.lease.is_fence_awaited = true);
@@ -230,12 +245,15 @@ impl Pages {
                 if self.with(|state| state.size.own_truncations == 0) {
                     _ = tokio::time::timeout(RECALL_PATIENCE / 4, self.sweep_round_write_backs()).await;
                 }
-                self.with(|state| state.lease.is_outlived = true);
+                let _stale = self.count(|state| &mut state.lease.passed);
                 self.release(turn, file);
                 giving_up.await;
-                self.with(|state| state.lease.is_outlived = false);
             }
         }
+        self.note_recall();
+    }
+
+    pub(super) fn note_recall(&self) {
         self.with(|state| state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0));
     }
 

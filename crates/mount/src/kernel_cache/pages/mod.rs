@@ -1,8 +1,8 @@
 //! The kernel's pages of a file, and its size: both are used with no request, so the mount must keep them true.
 //!
 //! # Rules
-//! 1. **Lease.** A file that is open for reading has pages only under the rank's [lease]. Another node's change recalls it, and
-//!    they are dropped first. A closed file keeps its pages, and the next `open` drops them if its version has changed.
+//! 1. **Lease.** A file that is open for reading has pages only under the rank's [lease]. Another node's change [`recalls`] those
+//!    that it alters, and they are dropped first. A closed file keeps its pages, and the next `open` drops them if its version has changed.
 //! 2. **Sweep.** To be rid of pages, the mount holds new [fills] back, and drops all pages but those of the requests that it is
 //!    holding, which are locked and empty. See [`sweeps`].
 //! 3. **End.** No page has a byte beyond the kernel's size, because the kernel puts zeros there whenever it likes. A page that has
@@ -15,7 +15,7 @@
 //!    another node's truncation that is the helper's touch, for which the rank waits: the lease on the size outlasts that on the pages.
 //!    A short fill waits until the kernel has taken the size. If the rank has not waited, the fill must bring that about by itself.
 //! 7. **Write-back.** It commits only the bytes that differ from the page's [original](originals). It is answered once committed.
-//!    A recall does not wait long for it, since that commit may be waiting for the other node's pages. See [`writes`].
+//!    A recall does not wait long for it, since that commit may be waiting for the other node's pages. The changer's sync does. See [`writes`].
 //! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
 //!    gives that back only under the file's lock.
 //! 9. **Storer.** While a file has pages that can be stored to, or such an append, the rank is told so. It then waits for this
@@ -32,6 +32,7 @@ mod lease;
 mod notices;
 mod originals;
 pub mod programs;
+mod recalls;
 mod size;
 mod sweeps;
 pub mod truncations;
@@ -243,7 +244,11 @@ impl Pages {
             return true;
         }
         // Before Linux 6.6 a direct opening cannot have a shared mapping. Since then, each `mmap` of one drops the file's pages.
-        let is_changing = || self.with(|state| state.is_changing()) && !Breach::CachedReads.planted();
+        let is_changing = || {
+            self.with(|state| state.is_changing())
+                && !self.kernel().may_have_stores(self.id)
+                && !Breach::CachedReads.planted()
+        };
         self.kernel().maps_direct_files()
             && flags & FMODE_EXEC == 0
             && (flags & libc::O_DIRECT != 0 || (!access.write && is_changing()))

@@ -7,7 +7,8 @@
 //! the end, which nobody can see, since the fence keeps the size from passing over them until they are swept.
 //!
 //! A **write-back** is answered once it is committed. But that commit recalls other nodes' pages, and one of those nodes may be
-//! in just the same place. So a recall does not wait for a slow write-back: the lease is given back, and the sweep ends afterwards.
+//! in just the same place. So a recall does not wait for a slow write-back: the change is let past, and the sweep ends
+//! afterwards. The changer's `fsync` or `close` waits for that, unless the whole lease was recalled.
 //! Answering the write-back early instead would let `munmap` return before its stores can be seen.
 
 use std::{

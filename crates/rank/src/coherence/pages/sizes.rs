@@ -116,13 +116,13 @@ impl Coherence {
     pub(super) fn end_size_leases(&mut self, cx: &mut Context, file: Ino) {
         for no in self.pages.holders(file).collect::<Vec<_>>() {
             self.tell(cx, no, ToClient::SizeUnleased(file));
-            self.pages.end(cx, no, file);
+            self.end_lease(cx, no, file);
         }
     }
 
     /// The node believes in its pages until it hears this, which it does before it can learn of the change.
     fn take_lease_away(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         self.tell(cx, no, ToClient::RecallPages(file));
-        self.pages.end(cx, no, file);
+        self.end_lease(cx, no, file);
     }
 }
