@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from full import soon
 from locks import end, start
@@ -14,23 +15,25 @@ from odd_callers import UNKNOWING, mount_by
 from rig import case, create, expected_to_fail, fails
 
 PAGE = 4096
+PAGES_LIMIT = Path("/proc/sys/fs/fuse/max_pages_limit")
 
 
 def append_beside_a_stalled_one(cluster, a, b, seconds):
-    """The kernel cuts an unseen `writev` after 256 buffers. The next is mapped from a mount that pauses for so long."""
+    """The kernel cuts an unseen `writev` after 256 buffers, unless it allows more. The next is mapped from a mount that pauses for so long."""
     log = os.open(mount_by(cluster, "c", UNKNOWING) / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     (b / "source").write_bytes(b"x" * PAGE)
+    is_cut = not PAGES_LIMIT.exists() or int(PAGES_LIMIT.read_text()) <= 256
     last = mmap.mmap(os.open(a / "source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
     with ThreadPoolExecutor() as threads:
         cluster.mounts[a].send_signal(signal.SIGSTOP)
         stalled = threads.submit(os.writev, log, [b"x" * 10] * 256 + [last])
-        has_stalled = soon(lambda: (b / "log").stat().st_size == 2560)
+        has_stalled = not is_cut or soon(lambda: (b / "log").stat().st_size == 2560)
         other = threads.submit(os.write, os.open(b / "log", os.O_WRONLY | os.O_APPEND), b"!")
         soon(other.done, seconds)
         cluster.mounts[a].send_signal(signal.SIGCONT)
     assert has_stalled and (stalled.result(), other.result()) == (2560 + PAGE, 1)
     place = (b / "log").read_bytes().index(b"!")
-    return place == 2560 + PAGE, f"another node's byte is at {place}, and the append had {2560 + PAGE}"
+    return place in (0, 2560 + PAGE), f"another node's byte is at {place}, and the append had {2560 + PAGE}"
 
 
 def append(log, _):

@@ -44,6 +44,8 @@ getent passwd rankfs >/dev/null || useradd --system --user-group --home-dir /non
 /usr/include/rankfs.h
 /usr/lib64/librankfs.so
 /usr/lib/systemd/system/*
+/usr/lib/sysctl.d/*
+/usr/lib/modules-load.d/*
 /usr/share/rankfs
 /usr/share/*/*/*rankfs*
 %doc /usr/share/doc/rankfs

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::{Known, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
 use crate::files::spawn_blocking;
 
-/// The longest read or write that the kernel sends.
+/// The longest write that the kernel sends. It may cut a read there too, but no sooner.
 pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
 /// The kernel refuses a call with more.
 const MAX_BUFFERS: u64 = 1024;

@@ -91,7 +91,10 @@ impl Filesystem {
             flags -= InitFlags::FUSE_POSIX_LOCKS;
         }
         self.0.kernel.note_capabilities(flags & offered);
-        let max_pages = (MAX_TRANSFER_BYTES as usize / rustix::param::page_size()) as u16;
+        // Each of a call's buffers can begin and end within a page. With this many, the kernel cuts no append that must stay
+        // whole. It grants them only if `fs.fuse.max_pages_limit` allows, and 256 otherwise.
+        let max_pages =
+            (MAX_TRANSFER_BYTES as usize / rustix::param::page_size()) as u16 + 2 * libc::UIO_MAXIOV as u16;
         Terms { flags, max_transfer: MAX_TRANSFER_BYTES, max_pages, max_background: MAX_BACKGROUND_REQUESTS }
     }
 
