@@ -52,7 +52,7 @@ def a_truncation_does_not_wait_for_a_node_whose_own_waits_for_a_page(cluster, a,
     return took < 0.7, f"it took {took:.2f} s"
 
 
-@case("B8")
+@case("B380")
 @expected_to_fail
 def a_read_beside_a_fault_and_two_truncations_shows_no_zeros(cluster, a, b):
     """An error would kill the mapper, so its page is filled up with zeros."""
@@ -89,10 +89,9 @@ def followers_by_splice_get_no_zeros(cluster, a, b):
 
 
 @case("B381")
-@expected_to_fail
 @by_hand
 def a_read_only_mount_shows_no_zeros_while_its_helper_is_stopped(cluster, a, b):
-    """Only the helper's look-up can lower the size there, and a fill waits 30 s for that."""
+    """Only the helper's look-up can lower the size there, and a fill once gave up on that after 30 s."""
     (b / "f").write_bytes(b"x" * 3000)
     subprocess.run(["mount", "-i", "-o", "remount,ro", a], check=True)
     hold_helper = helper_holder(cluster, a, 100)

@@ -348,7 +348,9 @@ impl Pages {
                 let began = Instant::now();
                 let looking =
                     timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.size(self.id, attempt));
-                let Ok(Ok(kernels)) = looking.await else { return Shrinking::Impossible };
+                // This errand needs no lock that a reader has. So a late helper is waited for, or the fill would show zeros.
+                let Ok(looked) = looking.await else { continue };
+                let Ok(kernels) = looked else { return Shrinking::Impossible };
                 if kernels <= end {
                     self.with(|state| state.size.note_taken(epoch, kernels));
                 } else {
