@@ -79,7 +79,7 @@ pub struct Kernel {
     waited_in_vain_at: Mutex<Option<Instant>>,
     working_directories: Arc<names::unlinked::Search>,
     pub(crate) helper: Helper,
-    originals: Arc<Mutex<Originals>>,
+    originals: Originals,
     notifier: OnceLock<Notifier>,
     readers: OnceLock<Arc<Readers>>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
@@ -143,7 +143,7 @@ impl Kernel {
             obstacles: Obstacles::default(),
             working_directories: Arc::default(),
             helper: Helper::new(mount_point),
-            originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
+            originals: Originals::new(),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),

@@ -141,8 +141,9 @@ impl Pages {
     }
 
     async fn await_permission(&self, serial: u64, range: &Range<u64>) -> Result<()> {
-        self.with(|state| state.set_stage(serial, Stage::AwaitsLease));
         let permitted = async {
+            self.await_room().await;
+            self.with(|state| state.set_stage(serial, Stage::AwaitsLease));
             loop {
                 let releases = self.lease().await?;
                 let attempt = |state: &mut State| match state.fills.stage(serial) {

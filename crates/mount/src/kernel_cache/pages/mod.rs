@@ -220,7 +220,10 @@ impl Pages {
         if access.read && access.write && (!is_direct || self.kernel().maps_direct_files()) {
             let is_first = self.kernel().begin_keeping_originals(self.id);
             self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
-            guards.push(self.guard(|pages| pages.kernel().end_keeping_originals(pages.id)));
+            guards.push(self.guard(|pages| {
+                pages.kernel().end_keeping_originals(pages.id);
+                pages.keep_within_bound();
+            }));
         }
         if access.write {
             guards.push(self.guard(Pages::review_storing));

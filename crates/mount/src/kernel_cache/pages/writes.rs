@@ -25,6 +25,7 @@ use tokio::time::sleep;
 use super::{
     Guard, Kernel, Pages, Result, State,
     flushes::WriteBacks,
+    originals::Trickle,
     sweeps::{overlap, page_bytes, whole_pages},
 };
 
@@ -49,6 +50,7 @@ pub(super) struct Writes {
     /// When the file was last changed here, unless it has been flushed since.
     pub unflushed_at: Option<Instant>,
     pub write_backs: WriteBacks,
+    pub trickle: Trickle,
     slow_write_backs: u32,
     ended_write_backs: u64,
 }
@@ -77,6 +79,7 @@ impl Pages {
         let _in_cache = is_cached.then(|| self.begin_cached_write(&range));
         if is_cached {
             self.kernel().helper.prepare_once().await;
+            self.await_room().await;
             if !self.is_append_guarded() {
                 self.lease().await?;
             }
@@ -196,7 +199,7 @@ impl Pages {
         let range = offset..offset + pages.len() as u64;
         let number = self.change(|state| state.writes.write_backs.begin(whole_pages(range.clone())));
         let _awaited = self.guard(move |pages| pages.change(|state| state.writes.write_backs.end(number)));
-        let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
+        let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)?));
         let committed = tokio::select! {
             biased;
             committed = &mut committing => committed,

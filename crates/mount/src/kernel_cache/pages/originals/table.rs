@@ -1,0 +1,484 @@
+//! Where each original is, and which are to be evicted or spilled next. It has no clock and does no I/O of its own.
+//!
+//! An original is *young* at first. Beyond a bound the oldest become *old*: their pages are to be evicted, and they are forgotten
+//! once those have been seen to be gone. If old ones gather, as they do for a mapping, they are spilled. If that lags, jobs wait.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
+
+use rankfs_fuse::INodeNo;
+use rustc_hash::FxHashMap;
+
+/// For each page that is to be evicted, this many of those that have stayed are looked for again.
+const LOOKS_PER_EVICTION: usize = 4;
+/// How many of a file's pages that have stayed are tried again at once.
+const RETRIED_AT_ONCE: usize = 1 << 16;
+/// What it takes to keep a page in memory, apart from its bytes.
+const OVERHEAD: usize = 128;
+const WINDOW_PAGES: u64 = u64::BITS as u64;
+pub const MANY_PAGES: usize = 16;
+
+/// Where spilled originals are kept.
+pub trait Spill {
+    fn read(&self, at: u64, page: &mut [u8]) -> io::Result<()>;
+    fn write(&self, at: u64, pages: &[u8]) -> io::Result<()>;
+}
+
+/// In bytes of memory.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    pub young: usize,
+    /// Old ones are spilled beyond this. Beyond twice as much their files' jobs wait, and beyond four times all do.
+    pub old: usize,
+    /// How much becomes old, or is spilled, at once.
+    pub batch: usize,
+}
+
+pub struct Originals {
+    page_bytes: u64,
+    bounds: Bounds,
+    files: FxHashMap<INodeNo, Mappable>,
+    /// The files that have had any since they were opened.
+    with_pages: BTreeSet<INodeNo>,
+    last_serial: u64,
+    young: Queue,
+    /// Only those in memory.
+    old: Queue,
+    slots: Slots,
+    is_spilling: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By serial number, each one's file and page number.
+    pages: BTreeMap<u64, (INodeNo, u64)>,
+    bytes: usize,
+}
+
+/// The spill's room, in pieces for one window each.
+#[derive(Default)]
+struct Slots {
+    count: u64,
+    free: Vec<u64>,
+    /// A batch may still be writing to these. The next one erases them.
+    used_up: Vec<u64>,
+}
+
+/// A file that is open for reading and writing.
+#[derive(Default)]
+struct Mappable {
+    openings: u32,
+    /// By page number.
+    in_memory: BTreeMap<u64, Original>,
+    /// Those that have an old page.
+    windows: BTreeMap<u64, Window>,
+    /// The old pages whose eviction has yet to be tried.
+    due: PageSet,
+    /// Those of the present round that the kernel has not been given again since it began.
+    tried: PageSet,
+    /// The window at which the next look for pages that have stayed begins.
+    next_look: u64,
+    is_evicting: bool,
+}
+
+/// A run of pages with a bit for each, so that a mapping of any size takes next to no memory once it is spilled.
+#[derive(Default)]
+struct Window {
+    old: u64,
+    spilled: u64,
+    slot: Option<u64>,
+}
+
+/// By window, a bit for each page.
+#[derive(Default)]
+struct PageSet(BTreeMap<u64, u64>);
+
+struct Original {
+    serial: u64,
+    /// Without the zeros at its end. None if it has been lost to an error of the spill's.
+    bytes: Option<Arc<[u8]>>,
+}
+
+/// One file's share of the work of getting rid of old pages. Both lists are in order.
+pub struct Round {
+    pub evicted: Vec<Range<u64>>,
+    /// The kernel does not say when it has reclaimed a page.
+    pub looked_for: Vec<Range<u64>>,
+}
+
+/// The spill's next work. There is one at a time.
+pub struct Batch {
+    /// To come first.
+    pub erased: Vec<Range<u64>>,
+    /// Each one's place, serial number and bytes, in order.
+    pages: Vec<(u64, u64, Arc<[u8]>)>,
+    page_bytes: u64,
+}
+
+impl Originals {
+    pub fn new(page_bytes: usize, bounds: Bounds) -> Originals {
+        let (files, with_pages, young, old, slots) = Default::default();
+        let page_bytes = page_bytes as u64;
+        Originals {
+            page_bytes,
+            bounds,
+            files,
+            with_pages,
+            last_serial: 0,
+            young,
+            old,
+            slots,
+            is_spilling: false,
+        }
+    }
+
+    /// Says whether it is the file's first opening.
+    pub fn open(&mut self, id: INodeNo) -> bool {
+        let file = self.files.entry(id).or_default();
+        file.openings += 1;
+        file.openings == 1
+    }
+
+    pub fn release(&mut self, id: INodeNo) {
+        let Some(file) = self.files.get_mut(&id) else { return };
+        file.openings -= 1;
+        if file.openings == 0 {
+            let file = self.files.remove(&id).unwrap_or_default();
+            self.with_pages.remove(&id);
+            file.in_memory.values().for_each(|original| self.dequeue(original));
+            self.slots.used_up.extend(file.windows.values().filter_map(|window| window.slot));
+        }
+    }
+
+    pub fn files_with_pages(&self) -> impl Iterator<Item = INodeNo> {
+        self.with_pages.iter().copied()
+    }
+
+    pub fn has_any(&self, id: INodeNo) -> bool {
+        self.files.get(&id).is_some_and(|file| !file.in_memory.is_empty() || !file.windows.is_empty())
+    }
+
+    pub fn has_many(&self, id: INodeNo) -> bool {
+        self.files.get(&id).is_some_and(|file| file.in_memory.len() >= MANY_PAGES || !file.windows.is_empty())
+    }
+
+    /// Whether the kernel may be given more of this file's pages now.
+    pub fn has_room_for(&self, id: INodeNo) -> bool {
+        let most = |file: &Mappable| self.bounds.old * if file.windows.is_empty() { 4 } else { 2 };
+        self.files.get(&id).is_none_or(|file| self.old.bytes <= most(file))
+    }
+
+    /// For whole pages that the kernel has read. Those beyond the bytes are zeros.
+    pub fn serve(&mut self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+        if self.files.contains_key(&id) {
+            let mut pages = bytes.chunks(self.page_bytes as usize);
+            for offset in range.step_by(self.page_bytes as usize) {
+                self.keep(id, offset / self.page_bytes, Some(pages.next().unwrap_or_default()));
+            }
+        }
+    }
+
+    /// For bytes of the kernel's own pages that have been written to the file.
+    pub fn amend(&mut self, id: INodeNo, offset: u64, bytes: &[u8], spill: &impl Spill) {
+        if !self.files.contains_key(&id) {
+            return;
+        }
+        for (number, skip, part) in by_page(self.page_bytes, offset, bytes) {
+            let page = if part.len() as u64 == self.page_bytes {
+                Cow::Borrowed(part)
+            } else {
+                let mut page = match self.original(id, number, spill) {
+                    Ok(Some(original)) => original.into_owned(),
+                    // The kernel need not read a page that a write through its cache fills.
+                    Ok(None) if skip == 0 => Vec::new(),
+                    Ok(None) => continue,
+                    Err(_) => {
+                        self.keep(id, number, None);
+                        continue;
+                    }
+                };
+                page.resize(self.page_bytes as usize, 0);
+                page[skip..skip + part.len()].copy_from_slice(part);
+                Cow::Owned(page)
+            };
+            // A write-back cannot wait for room, so it must need none. Its page may just have been seen to be gone.
+            if self.place_of(id, number).is_some_and(|at| spill.write(at, &page).is_ok()) {
+                self.files.entry(id).and_modify(|file| _ = file.tried.remove(number));
+            } else {
+                self.keep(id, number, Some(&page));
+            }
+        }
+    }
+
+    /// The parts of a write-back that were stored to, counted from its start. A page with no original differs all over.
+    pub fn differences(
+        &self,
+        id: INodeNo,
+        offset: u64,
+        bytes: &[u8],
+        spill: &impl Spill,
+    ) -> io::Result<Vec<Range<usize>>> {
+        let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
+        for (number, skip, part) in by_page(self.page_bytes, offset, bytes) {
+            let original = self.original(id, number, spill)?;
+            for (index, &byte) in (skip..).zip(part) {
+                if original.as_ref().is_none_or(|it| byte != it.get(index).copied().unwrap_or(0)) {
+                    match runs.last_mut() {
+                        Some(run) if run.end == at => run.end += 1,
+                        _ => runs.push(at..at + 1),
+                    }
+                }
+                at += 1;
+            }
+        }
+        Ok(runs)
+    }
+
+    fn original(&self, id: INodeNo, number: u64, spill: &impl Spill) -> io::Result<Option<Cow<'_, [u8]>>> {
+        if let Some(original) = self.files.get(&id).and_then(|file| file.in_memory.get(&number)) {
+            let bytes = original.bytes.as_deref().ok_or(io::Error::other("it could not be read earlier"))?;
+            return Ok(Some(Cow::Borrowed(bytes)));
+        }
+        let Some(at) = self.place_of(id, number) else { return Ok(None) };
+        let mut page = vec![0; self.page_bytes as usize];
+        spill.read(at, &mut page).map(|()| Some(Cow::Owned(page)))
+    }
+
+    /// None unless it has been spilled.
+    fn place_of(&self, id: INodeNo, number: u64) -> Option<u64> {
+        let window = self.files.get(&id)?.windows.get(&window_of(number))?;
+        let slot = window.slot.filter(|_| window.spilled & bit_of(number) != 0)?;
+        Some(place(slot, number, self.page_bytes))
+    }
+
+    fn keep(&mut self, id: INodeNo, number: u64, page: Option<&[u8]>) {
+        self.forget(id, number);
+        self.last_serial += 1;
+        let original = Original { serial: self.last_serial, bytes: page.map(without_last_zeros) };
+        self.young.push(id, number, &original);
+        self.with_pages.insert(id);
+        self.files.get_mut(&id).expect("it is open").in_memory.insert(number, original);
+    }
+
+    fn forget(&mut self, id: INodeNo, number: u64) {
+        let Some(file) = self.files.get_mut(&id) else { return };
+        if let Some(window) = file.windows.get_mut(&window_of(number)) {
+            window.old &= !bit_of(number);
+            window.spilled &= !bit_of(number);
+            if window.old == 0 {
+                self.slots.used_up.extend(window.slot);
+                file.windows.remove(&window_of(number));
+            }
+            file.due.remove(number);
+            file.tried.remove(number);
+        }
+        file.in_memory.remove(&number).inspect(|original| self.dequeue(original));
+    }
+
+    fn dequeue(&mut self, original: &Original) {
+        for queue in [&mut self.young, &mut self.old] {
+            queue.bytes -= queue.pages.remove(&original.serial).map_or(0, |_| original.cost());
+        }
+    }
+
+    /// Makes the oldest pages old. Returns the files for which somebody must now begin to take [rounds](Self::next_round).
+    pub fn age(&mut self) -> Vec<INodeNo> {
+        let (mut files, is_over) = (Vec::new(), self.young.bytes > self.bounds.young);
+        while is_over
+            && self.young.bytes > self.bounds.young.saturating_sub(self.bounds.batch)
+            && let Some((_, (id, number))) = self.young.pages.pop_first()
+        {
+            let file = self.files.get_mut(&id).expect("it has a page");
+            let original = &file.in_memory[&number];
+            self.young.bytes -= original.cost();
+            self.old.push(id, number, original);
+            file.windows.entry(window_of(number)).or_default().old |= bit_of(number);
+            *file.due.0.entry(window_of(number)).or_default() |= bit_of(number);
+            files.extend((!std::mem::replace(&mut file.is_evicting, true)).then_some(id));
+        }
+        files
+    }
+
+    /// The same for some of the pages that were in use when they were last due.
+    pub fn retry_stayed(&mut self) -> Vec<INodeNo> {
+        let is_to_retry = |id: &INodeNo| {
+            let file = self.files.get_mut(id).expect("it has had a page");
+            if file.is_evicting {
+                return false;
+            }
+            file.due = file.next_stayed(RETRIED_AT_ONCE, &PageSet::default());
+            file.is_evicting = !file.due.0.is_empty();
+            file.is_evicting
+        };
+        self.with_pages.iter().copied().filter(is_to_retry).collect()
+    }
+
+    pub fn next_round(&mut self, id: INodeNo) -> Option<Round> {
+        let file = self.files.get_mut(&id)?;
+        let evicted = std::mem::take(&mut file.due);
+        let looked_for = file.next_stayed(LOOKS_PER_EVICTION * evicted.pages().count(), &evicted);
+        let round =
+            Round { evicted: evicted.runs(self.page_bytes), looked_for: looked_for.runs(self.page_bytes) };
+        (file.is_evicting, file.tried) = (!round.evicted.is_empty(), evicted);
+        looked_for.0.into_iter().for_each(|(window, bits)| *file.tried.0.entry(window).or_default() |= bits);
+        file.is_evicting.then_some(round)
+    }
+
+    /// For each page of the round, in its order, whether the kernel had it afterwards.
+    pub fn end_round(&mut self, id: INodeNo, round: &Round, are_resident: &[bool]) {
+        let page_bytes = self.page_bytes;
+        let runs = round.evicted.iter().chain(&round.looked_for);
+        let pages = runs.flat_map(|run| run.start / page_bytes..run.end / page_bytes);
+        for (number, _) in pages.zip(are_resident).filter(|(_, is_resident)| !**is_resident) {
+            if self.files.get_mut(&id).is_some_and(|file| file.tried.remove(number)) {
+                self.forget(id, number);
+            }
+        }
+    }
+
+    /// Says whether somebody must now begin to take [batches](Self::next_batch).
+    pub fn begin_spilling(&mut self) -> bool {
+        let has_work = self.old.bytes > self.bounds.old || !self.slots.used_up.is_empty();
+        has_work && !std::mem::replace(&mut self.is_spilling, true)
+    }
+
+    pub fn next_batch(&mut self) -> Option<Batch> {
+        let (mut pages, mut bytes, page_bytes) = (Vec::new(), 0, self.page_bytes);
+        let erased = std::mem::take(&mut self.slots.used_up);
+        self.slots.free.extend(&erased);
+        for &(id, number) in self.old.pages.values().take_while(|_| self.old.bytes > self.bounds.old) {
+            let file = self.files.get_mut(&id).expect("it has a page");
+            let original = &file.in_memory[&number];
+            let Some(page) = original.bytes.clone() else { continue };
+            let window = file.windows.get_mut(&window_of(number)).expect("it is old");
+            let slot = *window.slot.get_or_insert_with(|| self.slots.take());
+            pages.push((place(slot, number, page_bytes), original.serial, page));
+            bytes += page_bytes as usize;
+            if bytes >= self.bounds.batch {
+                break;
+            }
+        }
+        pages.sort_unstable_by_key(|page| page.0);
+        self.is_spilling = !pages.is_empty() || !erased.is_empty();
+        let erased =
+            erased.into_iter().map(|slot| place(slot, 0, page_bytes)..place(slot + 1, 0, page_bytes));
+        self.is_spilling.then(|| Batch { erased: erased.collect(), pages, page_bytes })
+    }
+
+    /// Only for one that has been written whole. The originals that have changed meanwhile stay where they are.
+    pub fn note_spilled(&mut self, batch: &Batch) {
+        for (_, serial, _) in &batch.pages {
+            let Some(&(id, number)) = self.old.pages.get(serial) else { continue };
+            let file = self.files.get_mut(&id).expect("it has a page");
+            file.windows.get_mut(&window_of(number)).expect("it is old").spilled |= bit_of(number);
+            file.in_memory.remove(&number).inspect(|original| self.dequeue(original));
+        }
+    }
+}
+
+impl Batch {
+    pub fn write_to(&self, spill: &impl Spill) -> io::Result<()> {
+        let page_bytes = self.page_bytes as usize;
+        self.pages.chunk_by(|one, next| one.0 + self.page_bytes == next.0).try_for_each(|run| {
+            let mut bytes = vec![0; run.len() * page_bytes];
+            for (place, (_, _, page)) in bytes.chunks_mut(page_bytes).zip(run) {
+                place[..page.len()].copy_from_slice(page);
+            }
+            spill.write(run[0].0, &bytes)
+        })
+    }
+}
+
+impl Queue {
+    fn push(&mut self, id: INodeNo, number: u64, original: &Original) {
+        self.pages.insert(original.serial, (id, number));
+        self.bytes += original.cost();
+    }
+}
+
+impl Slots {
+    fn take(&mut self) -> u64 {
+        self.free.pop().unwrap_or_else(|| {
+            self.count += 1;
+            self.count - 1
+        })
+    }
+}
+
+impl Mappable {
+    /// About so many old pages. Each call goes on from where the last ended.
+    fn next_stayed(&mut self, most: usize, except: &PageSet) -> PageSet {
+        let (mut found, mut count) = (PageSet::default(), 0);
+        for (&index, window) in
+            self.windows.range(self.next_look..).chain(self.windows.range(..self.next_look))
+        {
+            if count >= most {
+                break;
+            }
+            let bits = window.old & !except.0.get(&index).unwrap_or(&0);
+            found.0.extend((bits != 0).then_some((index, bits)));
+            (count, self.next_look) = (count + bits.count_ones() as usize, index + 1);
+        }
+        found
+    }
+}
+
+impl PageSet {
+    /// Says whether it was there.
+    fn remove(&mut self, number: u64) -> bool {
+        let Some(bits) = self.0.get_mut(&window_of(number)) else { return false };
+        std::mem::replace(bits, *bits & !bit_of(number)) & bit_of(number) != 0
+    }
+
+    fn pages(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().flat_map(|(&window, &bits)| {
+            (window * WINDOW_PAGES..(window + 1) * WINDOW_PAGES)
+                .filter(move |&number| bits & bit_of(number) != 0)
+        })
+    }
+
+    /// In bytes.
+    fn runs(&self, page_bytes: u64) -> Vec<Range<u64>> {
+        let pages: Vec<_> = self.pages().collect();
+        let runs = pages.chunk_by(|one, next| one + 1 == *next);
+        runs.map(|run| run[0] * page_bytes..(run[run.len() - 1] + 1) * page_bytes).collect()
+    }
+}
+
+impl Original {
+    fn cost(&self) -> usize {
+        self.bytes.as_ref().map_or(0, |bytes| bytes.len()) + OVERHEAD
+    }
+}
+
+fn window_of(number: u64) -> u64 {
+    number / WINDOW_PAGES
+}
+
+fn bit_of(number: u64) -> u64 {
+    1 << (number % WINDOW_PAGES)
+}
+
+fn place(slot: u64, number: u64, page_bytes: u64) -> u64 {
+    (slot * WINDOW_PAGES + number % WINDOW_PAGES) * page_bytes
+}
+
+fn without_last_zeros(page: &[u8]) -> Arc<[u8]> {
+    page[..page.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].into()
+}
+
+/// Each part of the bytes, after the number of its page and its own offset in that.
+fn by_page(page_bytes: u64, offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, usize, &[u8])> {
+    let skip = (offset % page_bytes) as usize;
+    let (first, rest) = bytes.split_at(bytes.len().min(page_bytes as usize - skip));
+    let parts = [(skip, first)].into_iter().chain(rest.chunks(page_bytes as usize).map(|part| (0, part)));
+    (offset / page_bytes..).zip(parts).map(|(number, (skip, part))| (number, skip, part))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,213 @@
+//! The table beside a model of the kernel's pages, and a disk that is slow, full or broken at times.
+
+use std::cell::{Cell, RefCell};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const PAGE: usize = 4;
+const COST: usize = PAGE + OVERHEAD;
+const BOUNDS: Bounds = Bounds { young: 12 * COST, old: 4 * COST, batch: 2 * COST };
+const FILE: INodeNo = INodeNo(7);
+
+#[derive(Default)]
+struct Disk {
+    bytes: RefCell<BTreeMap<u64, u8>>,
+    is_full: Cell<bool>,
+    is_broken: Cell<bool>,
+}
+
+impl Spill for Disk {
+    fn read(&self, at: u64, page: &mut [u8]) -> io::Result<()> {
+        if self.is_broken.get() {
+            return Err(io::ErrorKind::Other.into());
+        }
+        (at..).zip(page).for_each(|(at, byte)| *byte = self.bytes.borrow()[&at]);
+        Ok(())
+    }
+
+    fn write(&self, at: u64, pages: &[u8]) -> io::Result<()> {
+        let mut bytes = self.bytes.borrow_mut();
+        for (at, &byte) in (at..).zip(pages) {
+            if self.is_full.get() && !bytes.contains_key(&at) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            bytes.insert(at, byte);
+        }
+        Ok(())
+    }
+}
+
+struct Page {
+    bytes: [u8; PAGE],
+    /// What it had when it was last read or written.
+    clean: [u8; PAGE],
+    is_mapped: bool,
+}
+
+struct Node {
+    table: Originals,
+    disk: Disk,
+    kernel: BTreeMap<(INodeNo, u64), Page>,
+    evicting: BTreeSet<INodeNo>,
+    /// With what the helper has seen, once it has looked.
+    rounds: BTreeMap<INodeNo, (Round, Option<Vec<bool>>)>,
+    is_spilling: bool,
+    /// With whether it has been written, once that has been tried.
+    batch: Option<(Batch, Option<bool>)>,
+}
+
+impl Node {
+    fn new(files: &[INodeNo]) -> Node {
+        let mut table = Originals::new(PAGE, BOUNDS);
+        files.iter().for_each(|&id| _ = table.open(id));
+        let (disk, kernel, evicting, rounds) = Default::default();
+        Node { table, disk, kernel, evicting, rounds, is_spilling: false, batch: None }
+    }
+
+    fn fill(&mut self, id: INodeNo, number: u64, bytes: [u8; PAGE], is_mapped: bool) -> bool {
+        if self.kernel.contains_key(&(id, number)) || !self.table.has_room_for(id) {
+            return false;
+        }
+        self.table.serve(id, number * PAGE as u64..(number + 1) * PAGE as u64, &bytes);
+        self.kernel.insert((id, number), Page { bytes, clean: bytes, is_mapped });
+        self.keep_within_bounds();
+        true
+    }
+
+    fn keep_within_bounds(&mut self) {
+        self.evicting.extend(self.table.age());
+        self.is_spilling |= self.table.begin_spilling();
+    }
+
+    fn write_back(&mut self, id: INodeNo, number: u64) {
+        let Some(page) = self.kernel.get_mut(&(id, number)) else { return };
+        let offset = number * PAGE as u64;
+        let found = self.table.differences(id, offset, &page.bytes, &self.disk).unwrap();
+        let stored = (0..PAGE).filter(|&at| page.bytes[at] != page.clean[at]);
+        assert!(found.into_iter().flatten().eq(stored), "page {number} has a wrong original, or none");
+        self.table.amend(id, offset, &page.bytes, &self.disk);
+        page.clean = page.bytes;
+        self.keep_within_bounds();
+    }
+
+    /// Each of the three steps of a round can be overtaken by anything else.
+    fn evict(&mut self, id: INodeNo) {
+        match self.rounds.remove(&id) {
+            None if !self.evicting.contains(&id) => {}
+            None => match self.table.next_round(id) {
+                Some(round) => _ = self.rounds.insert(id, (round, None)),
+                None => _ = self.evicting.remove(&id),
+            },
+            Some((round, None)) => {
+                let pages = |runs: &[Range<u64>]| -> Vec<_> {
+                    runs.iter().cloned().flatten().step_by(PAGE).map(|at| (id, at / PAGE as u64)).collect()
+                };
+                let evicted = pages(&round.evicted);
+                self.kernel.retain(|key, it| it.is_mapped || it.bytes != it.clean || !evicted.contains(key));
+                let asked = [evicted, pages(&round.looked_for)].concat();
+                self.rounds
+                    .insert(id, (round, Some(asked.iter().map(|it| self.kernel.contains_key(it)).collect())));
+            }
+            Some((round, Some(seen))) => self.table.end_round(id, &round, &seen),
+        }
+    }
+
+    fn spill(&mut self) {
+        match self.batch.take() {
+            None if !self.is_spilling => {}
+            None => {
+                self.batch = self.table.next_batch().map(|batch| (batch, None));
+                self.is_spilling = self.batch.is_some();
+            }
+            Some((batch, None)) => {
+                self.disk.bytes.borrow_mut().retain(|at, _| !batch.erased.iter().any(|it| it.contains(at)));
+                let is_written = batch.write_to(&self.disk).is_ok();
+                self.batch = Some((batch, Some(is_written)));
+            }
+            Some((batch, Some(true))) => self.table.note_spilled(&batch),
+            Some((_, Some(false))) => {}
+        }
+    }
+
+    fn map_pages(&mut self, count: u64) -> u64 {
+        let map = |number: &u64| {
+            (0..3).for_each(|_| self.spill());
+            self.fill(FILE, *number, [1; PAGE], true)
+        };
+        (0..count).take_while(map).count() as u64
+    }
+}
+
+#[test]
+fn every_page_that_the_kernel_has_keeps_its_original_within_the_bounds() {
+    let (files, mut spilled) = ([FILE, INodeNo(8)], 0);
+    for seed in 0..60 {
+        let (mut dice, mut node) = (StdRng::seed_from_u64(seed), Node::new(&files));
+        for _ in 0..4000 {
+            // The pages lie in three windows.
+            let (id, number) = (files[dice.random_range(0..2)], dice.random_range(0..30) * 5);
+            let (at, bytes) = (dice.random_range(0..PAGE), [(); PAGE].map(|()| dice.random_range(0..3)));
+            match (dice.random_range(0..100), node.kernel.get_mut(&(id, number))) {
+                (0..30, None) => _ = node.fill(id, number, bytes, dice.random_bool(0.7)),
+                (0..10, Some(page)) => page.bytes[at] = bytes[0],
+                (10..15, Some(page)) => {
+                    (page.bytes[at], page.clean[at]) = (bytes[0], bytes[0]);
+                    node.table.amend(id, number * PAGE as u64 + at as u64, &bytes[..1], &node.disk);
+                    node.keep_within_bounds();
+                }
+                (15..20, Some(page)) => page.is_mapped = false,
+                (20..40, Some(_)) => node.write_back(id, number),
+                // A recall, or the kernel's own reclaim.
+                (40..50, Some(_)) => {
+                    node.write_back(id, number);
+                    node.kernel.remove(&(id, number));
+                }
+                (50..70, _) => node.evict(id),
+                (70..94, _) => node.spill(),
+                (94..97, _) => node.evicting.extend(node.table.retry_stayed()),
+                (97, _) => node.disk.is_full.set(dice.random_bool(0.3)),
+                (98, _) if dice.random_bool(0.1) => {
+                    node.table.release(id);
+                    node.kernel.retain(|key, _| key.0 != id);
+                    node.table.open(id);
+                }
+                _ => {}
+            }
+            let in_memory = node.table.files.values().flat_map(|file| file.in_memory.values());
+            let bytes: usize = in_memory.map(Original::cost).sum();
+            assert_eq!(bytes, node.table.young.bytes + node.table.old.bytes);
+            assert!(bytes <= BOUNDS.young + 4 * BOUNDS.old + BOUNDS.batch + COST, "seed {seed}");
+        }
+        spilled += node.disk.bytes.borrow().len();
+        files.iter().for_each(|&id| node.table.release(id));
+        node.keep_within_bounds();
+        (0..9).for_each(|_| node.spill());
+        assert!(node.disk.bytes.borrow().is_empty() && node.table.young.bytes + node.table.old.bytes == 0);
+    }
+    assert!(spilled > 0);
+}
+
+#[test]
+fn a_full_disk_stops_the_job_that_maps_much_and_not_its_neighbour() {
+    let mut node = Node::new(&[FILE, INodeNo(8)]);
+    node.disk.is_full.set(true);
+    assert!(node.map_pages(1000) < 30);
+    assert!(node.table.has_room_for(INodeNo(8)));
+    node.disk.is_full.set(false);
+    (0..6).for_each(|_| node.spill());
+    assert!(node.table.has_room_for(FILE));
+}
+
+#[test]
+fn an_original_that_cannot_be_read_is_never_guessed() {
+    let mut node = Node::new(&[FILE]);
+    assert_eq!(node.map_pages(1000), 1000);
+    node.disk.is_broken.set(true);
+    assert!(node.table.differences(FILE, 0, &[2; PAGE], &node.disk).is_err());
+    node.table.amend(FILE, 1, &[3], &node.disk);
+    node.disk.is_broken.set(false);
+    assert!(node.table.differences(FILE, 0, &[1; PAGE], &node.disk).is_err());
+    assert_eq!(node.table.differences(FILE, 4, &[1, 0, 0, 1, 2], &node.disk).unwrap(), [1..3, 4..5]);
+}
