@@ -317,7 +317,7 @@ def lists_cost_more_than_a_trip_for_each_step(cluster, a, b):
         after = counters(top)
         return [round((after[name] - before[name]) / rounds) for name in ("trips", "requests", "group_reads")]
 
-    options = ("nolend", "nolend,noacl")
+    options = ("nolend,acl", "nolend,noacl")
     plain, without_lists = (mount_with(cluster, option, option) for option in options)
     seen = [cost(plain, OWNER), *(cost(top, STRANGER) for top in (plain, without_lists))]
     return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2)])

@@ -57,10 +57,10 @@ def stopped(cluster, mount):
 def a_strangers_stat_looks_no_directory_up(cluster, a, b):
     (b / DEEP).mkdir(parents=True)
     (b / DEEP / "file").touch()
-    plain = mount_with(cluster, "plain", "-o", "nolend")
+    lending, plain = (mount_with(cluster, it, "-o", f"{it},acl") for it in ("lend", "nolend"))
     os.seteuid(STRANGER)
     try:
-        counts = [lend(a, f"{DEEP}/file", most=14), trips_of_a_stat(plain, f"{DEEP}/file")]
+        counts = [lend(lending, f"{DEEP}/file", most=14), trips_of_a_stat(plain, f"{DEEP}/file")]
     finally:
         os.seteuid(0)
     return counts == [14, 19], f"trips with loans and without: {counts}"

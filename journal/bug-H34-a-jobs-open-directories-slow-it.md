@@ -9,6 +9,8 @@ State: partly mended
 **Mend.** The mount keeps up to 256 of those files of `/proc` open, and reads them again in place (`mount/src/process/family.rs`). In the case a `stat` then took 2.3 ms, where the same build without it took 7.6, and both took 0.3 with nothing open. That is one run of each.
 A loop like that of [F6](bug-F6-compaction-beside-a-snapshot.md) went from 59 to 80 rounds a second.
 
+Such a directory also turned the fast path off for every other job on the mount. It now does so only for its own job ([456](456-stored-answers-and-receipts.md)), which `another_jobs_open_directory_costs_no_look` shows.
+
 **Cost.** Up to 256 of the mount's descriptors.
 
 **What is left.** The cost still grows with the directories, and beyond 256 on a mount it is as before. The kernel tells of such a lock in no other way, so each must be read. It gives no wrong answer. Directories that `opendir` has opened, or that have been listed, cost nothing.

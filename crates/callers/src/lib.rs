@@ -7,6 +7,7 @@
 //! so they are never read by a thread that the mount cannot do without.
 
 mod calls;
+mod checks;
 mod directories;
 mod family;
 mod files;
@@ -29,6 +30,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use self::files::{field, numbers_in, path, read, read_aside, spawn_blocking};
 pub use self::{
     calls::{SystemCall, waiting_call},
+    checks::Check,
     directories::{held_by_path, number_on, unopened_directories},
     family::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
@@ -456,8 +458,14 @@ pub async fn waits_in(pid: u32, function: &str) -> Known<bool> {
 /// The same for a thread that waits for a directory's attributes.
 /// A look at that one never blocks, so it needs no other thread unless it has yet to go to sleep.
 pub async fn checker_waits_in(pid: u32, function: &str) -> Known<bool> {
-    let stack = read(pid, "stack")?;
-    if stack.contains("fuse_") { Ok(stack.contains(function)) } else { waits_in(pid, function).await }
+    Ok(stack_of_checker(pid).await.ok_or(Unknown::Hidden)?.0.contains(function))
+}
+
+async fn stack_of_checker(pid: u32) -> Option<Stack> {
+    match read(pid, "stack") {
+        Ok(asleep) if asleep.contains("fuse_") => Some(Stack(asleep)),
+        _ => stack(pid).await,
+    }
 }
 
 /// The functions of the kernel in which a thread waits for this mount.

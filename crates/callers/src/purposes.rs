@@ -71,6 +71,12 @@ impl Purpose {
     pub fn surely_passes(pid: u32) -> bool {
         SystemCall::at_first_look(pid).is_ok_and(|call| only_passes(call.number))
     }
+
+    /// The same, and that it is not in `access` or `chdir`.
+    pub fn surely_asks_about_no_rights(pid: u32) -> bool {
+        SystemCall::at_first_look(pid)
+            .is_ok_and(|call| only_passes(call.number) && super::rights_wanted_by(call).is_none())
+    }
 }
 
 /// Whether the thread has gone, or surely waits in another call than this.

@@ -18,8 +18,8 @@ mod user;
 pub use client::{Client, Connector, Held, Options, Reply, StatFs, label};
 pub use error::{ConnectError, Error, Lost, Result};
 pub use machine::{
-    Casualty, Ending, Extents, Loss, Page, PageEntry, Read, SessionEnd, SessionId, Stats, Step, Ticket,
-    Usage, Value,
+    Casualty, Ending, Extents, Loss, Page, PageEntry, Read, Receipt, SessionEnd, SessionId, Stats, Step,
+    Ticket, Usage, Value,
 };
 pub use paths::{MAX_SYMLINKS_FOLLOWED, Paths, UntrustedLink, is_roots_link};
 pub use sealing::{SealError, SealProgress};

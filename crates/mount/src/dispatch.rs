@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
 use rankfs_fuse::{
-    FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, LockOwner, LockType, Mode,
+    Encoded, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, LockOwner, LockType, Mode,
     OpenFlags, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
     ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, Terms, Whence, WriteFlags, XattrFlags,
@@ -22,7 +22,7 @@ use crate::{
     },
     groups::Groups::{self, IfNeededIn, OnceRefused},
     kernel_cache::{HELPER_DIRECTORY, HelperLookup},
-    live::{MaybeAcl, Source, Xattr},
+    live::{Source, Xattr},
     sealed::NO_OPENING,
     serve::{Call, IfKilled, Shared},
     snapshots::is_past,
@@ -80,7 +80,6 @@ impl Filesystem {
     /// What the mount asks of a kernel that offers these features.
     pub fn terms(&self, offered: InitFlags) -> Terms {
         let mut flags = InitFlags::from_iter(CAPABILITIES);
-        // Without it, the kernel would refuse those whom only a list lets in.
         flags.set(InitFlags::FUSE_POSIX_ACL, self.0.kernel_checks_acls);
         flags.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP, !self.0.page_cache.refuses_stores());
         // The kernel keeps these, for this machine. A snapshot can store no locks. A sealed file's record locks are all
@@ -119,6 +118,10 @@ impl Filesystem {
 // One request to a line or two reads better here than one argument to a line.
 #[rustfmt::skip]
 impl rankfs_fuse::Filesystem for Filesystem {
+    fn answer_at_once(&self, req: &Request) -> Option<Encoded> {
+        self.0.answer_from_cache(req)
+    }
+
     /// `umount` waits for this.
     fn destroy(&self) {
         let (closing, closed) = std::sync::mpsc::channel();
@@ -202,18 +205,11 @@ impl rankfs_fuse::Filesystem for Filesystem {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        if is_past(id) { return self.0.serve(req, reply, |call| call.past_attributes(id)) }
+        if is_past(id) { return self.0.serve(req, reply, |call| call.tell_attributes(id, file, false)) }
         let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
-        let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk).map(Some);
-        let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
-        match self.0.kernel.fixed(id) {
-            _ if id == INodeNo::ROOT && self.0.is_an_outsider(req.pid()) => {
-                self.0.serve_anybody(req, reply, |call| call.getattr(id, false).map_ok(Some))
-            }
-            Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
-            None => self.0.serve(req, reply, |call| call.answer_getattr(id, file, is_within_a_walk)),
-        }
+        let tell = |call: Call| call.tell_attributes(id, file, is_within_a_walk);
+        if id == INodeNo::ROOT { self.0.serve_anybody(req, reply, tell) } else { self.0.serve(req, reply, tell) }
     }
 
     fn setattr(&self, req: &Request, id: INodeNo, set: rankfs_fuse::SetAttr, file: Option<FileHandle>, reply: ReplyAttr) {
@@ -238,8 +234,6 @@ impl rankfs_fuse::Filesystem for Filesystem {
             return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_getxattr(id, name.clone(), room));
         }
         if let Some(which) = Which::named(name.as_bytes()) {
-            let repeat = |call: &Call| call.repeat_no_acl(id).then_some(MaybeAcl(None));
-            let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
             return self.0.serve(req, reply, |call| call.get_acl(id, which, room));
         }
         let name = name_of(name);

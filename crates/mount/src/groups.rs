@@ -55,7 +55,7 @@ impl RecentGroups {
         self.reads.load(Relaxed)
     }
 
-    fn caller(&self, pid: u32, uid: u32, gid: u32) -> Known<Caller> {
+    pub fn caller(&self, pid: u32, uid: u32, gid: u32) -> Known<Caller> {
         let (slot, now) = (&self.slots[pid as usize % SLOTS], Instant::now());
         if let Some(last) = &*slot.lock()
             && (last.pid, last.caller.uid, last.caller.gid) == (pid, uid, gid)

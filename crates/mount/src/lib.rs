@@ -130,7 +130,9 @@ impl Mount {
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
         let guards_access = !(is_read_only && root_reads_all) && callers::can_trace();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
-        let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
+        let kernel_checks_acls = options.kernel_checks_acls(top.as_ref().map(|top| &top.core));
+        let shared =
+            Arc::new(Shared::new(client, root, path.to_owned(), options, sealed, kernel_checks_acls));
         let keeper = Keeper::start().map_err(Error::Keeper)?;
         shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
         shared.open_files.list_in(keeper.ledger.clone());

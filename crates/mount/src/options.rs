@@ -1,6 +1,9 @@
 //! How to mount.
 
 use rankfs_fuse::{Config, MountOption, Staffing};
+use rankfs_proto::Core;
+
+use crate::{callers, fuse::attach::kernel_always_asks_for_lists};
 
 /// These are for mount(8), or tune what only a local file system has.
 const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser owner noowner group nogroup comment \
@@ -46,12 +49,12 @@ pub struct Options {
     // journal 286.
     /// Shows the snapshots under `.snap`.
     pub snap: bool,
-    // `noacl` is off by default. It saves a trip for each step of a path through a directory that is not the caller's
-    // own: two in place of three. It is off because the kernel then checks by modes alone. So it refuses those whom only
-    // a list lets in, and the mount must refuse outright those whom a list gives less than the mode. Turn it on where
-    // nobody uses lists. See journal 187.
+    // Neither `acl` nor `noacl` is given by default. The kernel is then told of lists only if it would otherwise show wrong ones.
+    // Being told costs a second trip for each step of a path that is not the caller's own. Turn `acl` on to rule the mount's
+    // own judging out as the cause of a fault. Turn `noacl` on to save that trip on such a kernel too, where nobody uses
+    // lists: `getfacl` may miss one there. See journals 187 and 457.
     /// Whether the kernel is told of access control lists. The mount and the ranks go by them anyway.
-    acl: bool,
+    acl: Option<bool>,
     // `mmap` is off by default. It matters only on a mount that the kernel does not tell of `sync` and `syncfs`, where it
     // allows shared mappings that can be written, and so SQLite's WAL, LMDB and `numpy.memmap`. It is off because both
     // calls then succeed without saving the stores. Turn it on if programs save those by `msync` or `fsync`, as these three
@@ -73,7 +76,7 @@ impl Options {
             lend: true,
             snapshot: None,
             snap: true,
-            acl: true,
+            acl: None,
             mmap: false,
             flags: Vec::new(),
             nodiratime: false,
@@ -88,7 +91,7 @@ impl Options {
             // The kernel opens devices and does much else without asking, so it always checks permissions.
             ("default_permissions" | "nodefault_permissions", "") => {}
             ("lend" | "nolend", "") => self.lend = option == "lend",
-            ("acl" | "noacl", "") => self.acl = option == "acl",
+            ("acl" | "noacl", "") => self.acl = Some(option == "acl"),
             ("mmap", "") => self.mmap = true,
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("snap" | "nosnap", "") => self.snap = option == "snap",
@@ -118,9 +121,12 @@ impl Options {
         self.lend && !self.is_frozen()
     }
 
-    /// On a sealed tree's own mount nobody else checks, and the kernel asks only once for each list.
-    pub(crate) fn kernel_checks_acls(&self) -> bool {
-        self.acl || self.sealed
+    /// The mount can judge in the kernel's place only if it sees and traces its callers. And a sealed tree's own mount must then
+    /// be asked at each check of an inode with a list, so it is better off with the kernel's checks if its `top` has one.
+    pub(crate) fn kernel_checks_acls(&self, top: Option<&Core>) -> bool {
+        !callers::can_trace()
+            || top.is_some_and(|top| !top.acls.is_empty() || callers::has_a_private_pid_namespace())
+            || self.acl.unwrap_or_else(|| !kernel_always_asks_for_lists().is_ok_and(|asks| asks))
     }
 
     // `sync` is off by default. With it, every change is safe once it returns, so an eviction loses none. It is off

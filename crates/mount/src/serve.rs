@@ -127,6 +127,7 @@ impl Shared {
         mount_point: PathBuf,
         options: &Options,
         sealed: Sealed,
+        kernel_checks_acls: bool,
     ) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
@@ -141,7 +142,7 @@ impl Shared {
             files,
             client,
             kernel,
-            kernel_checks_acls: options.kernel_checks_acls(),
+            kernel_checks_acls,
             open_files: OpenFiles::new(),
             open_directories: Handles::new(),
             listing_shares: ListingShares::default(),
@@ -181,24 +182,9 @@ impl Shared {
         synced.and(self.client.close().await.map_err(Errno::from))
     }
 
-    /// Tries the short way of `ops::repeats`, and gives the reply back if that has no answer.
-    pub fn serve_at_once<R: Answer<T>, T: Send + 'static>(
-        self: &Arc<Self>,
-        request: &Request,
-        reply: R,
-        operation: impl FnOnce(&Call) -> Option<T>,
-    ) -> Option<R> {
-        let (_runtime, pid) = (self.runtime.enter(), request.pid());
-        let call =
-            Call { mount: self.clone(), caller: Caller { thread: Thread(pid), ..caller_of(request) }, pid };
-        let needs_more = self.is_an_outsider(pid)
-            || self.directory_locks.may_have_any()
-            || call.recall().is_some()
-            || call.is_over_its_limit()
-            || self.is_root_squashed && call.caller.is_root();
-        let Some(value) = (!needs_more).then(|| operation(&call)).flatten() else { return Some(reply) };
-        self.finish(pid, reply, Ok(value));
-        None
+    /// For work on a reader's thread that may start a task or a timer.
+    pub fn enter_runtime(&self) -> tokio::runtime::EnterGuard<'_> {
+        self.runtime.enter()
     }
 
     /// Refuses an [outsider](crate::outsiders), and gives anybody else's reply back.

@@ -240,6 +240,15 @@ impl Caller {
 
     /// Checks for every bit of `wanted`: [`READ`], [`WRITE`] and [`EXECUTE`].
     pub fn may(&self, wanted: u16, core: &Core) -> Result<(), Errno> {
+        if self.has_rights(wanted, core) || self.overrides(wanted, core) {
+            Ok(())
+        } else {
+            Err(Errno::Denied)
+        }
+    }
+
+    /// The same by the mode and the list alone, even for root.
+    pub fn has_rights(&self, wanted: u16, core: &Core) -> bool {
         let allowed = if self.uid == core.uid {
             core.mode >> 6
         } else if let Some(list) = core.acl_in_force() {
@@ -251,7 +260,7 @@ impl Caller {
         } else {
             core.mode
         };
-        if allowed & wanted == wanted || self.overrides(wanted, core) { Ok(()) } else { Err(Errno::Denied) }
+        allowed & wanted == wanted
     }
 
     fn overrides(&self, wanted: u16, core: &Core) -> bool {

@@ -248,8 +248,13 @@ impl Core {
 
     /// The access list, if callers are judged by it. Linux goes by the mode alone while the mask is empty, so that those
     /// whom the list names then count as others.
-    pub(crate) fn acl_in_force(&self) -> Option<&Acl> {
+    pub fn acl_in_force(&self) -> Option<&Acl> {
         self.acls.get(Which::Access).filter(|_| self.mode >> 3 & ALL != 0)
+    }
+
+    /// All that the access list gives to the users and groups which it names.
+    pub fn rights_of_the_named(&self) -> u16 {
+        self.acl_in_force().map_or(0, |list| list.rights_of_any(Who::is_named) & self.mode >> 3)
     }
 
     /// An access list sets the mode too, and is not kept if the mode says it all. Its removal leaves the mode alone.

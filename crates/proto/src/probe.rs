@@ -105,6 +105,10 @@ pub enum Breach {
     EndlessLoans,
     /// It outlasts a revoke.
     UnrecalledLoans,
+    /// A receipt for a cache hit outlasts the lease.
+    EndlessReceipts,
+    /// It outlasts a revoke, or the client's own change.
+    UnvoidedReceipts,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
     /// A rank goes on counting a range as dropped after its node has leased the file again.

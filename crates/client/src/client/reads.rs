@@ -10,7 +10,9 @@ use rankfs_proto::{
 };
 
 use super::Client;
-use crate::{Extents, Page, PageEntry, Read, Result, Step, Usage, Value, contents::SizeFor, machine::Call};
+use crate::{
+    Extents, Page, PageEntry, Read, Receipt, Result, Step, Usage, Value, contents::SizeFor, machine::Call,
+};
 
 const SPACE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long `statfs` waits for new figures if it has old ones.
@@ -52,7 +54,16 @@ impl Client {
         self.0.driver.read(|shell, now| shell.machine.cached(now.instant, caller, read))
     }
 
-    /// The same for an inode's attributes, unless this client has writes of its own to add to them.
+    /// See [`ClientMachine::cached_with_receipt`](crate::machine::ClientMachine::cached_with_receipt).
+    pub fn cached_with_receipt(
+        &self,
+        caller: &Caller,
+        read: &Read,
+    ) -> Option<(Result<Value, Errno>, Receipt)> {
+        self.0.driver.read(|shell, now| shell.machine.cached_with_receipt(now.instant, caller, read))
+    }
+
+    /// An inode's cached attributes, unless this client has writes of its own to add to them.
     pub fn cached_if_unwritten(&self, caller: &Caller, node: Handle) -> Option<Attr> {
         self.0.driver.read(|shell, now| {
             let Value::Attr(attr) =

@@ -210,6 +210,7 @@ impl Files {
         let mut notes = atimes.notes.lock();
         if notes.add(node, note, counts, opener) {
             notes.held.entry(node.ino).or_insert_with(|| client.hold_for_note(node.ino));
+            client.machine(|machine| machine.void_receipts_of(node.ino));
             atimes.has_news.notify_one();
         } else if counts.is_none() {
             let quiet = notes.answered.get(&node.ino).map_or(OPENER_LOOKS_WITHIN, |last| last.quiet);
@@ -235,6 +236,13 @@ impl Files {
             attr.counts.atime = note.at;
         }
         attr
+    }
+
+    /// Whether that could change anything. A later read that would voids the receipts for the inode's attributes.
+    pub fn has_own_read(&self, node: Ino) -> bool {
+        let notes = self.0.atimes.notes.lock();
+        notes.unanswered.contains_key(&node)
+            || notes.answered.get(&node).is_some_and(|it| it.opener.is_some())
     }
 
     /// Before the time of access is set by hand, which an earlier read must not undo.

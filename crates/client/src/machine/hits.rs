@@ -1,14 +1,14 @@
 //! Answering reads from the cache. Everything that one answer uses is under a lease at the same instant.
 
 use rankfs_proto::{
-    Attr, Caller, Core, Entry, Errno, Handle, Instant, Kind, Name, RankId,
+    Attr, Caller, Core, Entry, Errno, Handle, Ino, Instant, Kind, Name, RankId, Resource,
     access::{EXECUTE, READ},
     acl::Which,
     name::first_component,
     ops::MAX_PAGE_ENTRIES,
 };
 
-use super::{ClientMachine, Page, PageEntry, Read, Step, Value, cache::Table};
+use super::{ClientMachine, Page, PageEntry, Read, Receipt, Step, Value, cache::Table};
 
 /// None: the cache does not know.
 type Hit<T> = Option<Result<T, Errno>>;
@@ -26,6 +26,34 @@ impl ClientMachine {
         hit.iter().for_each(|value| self.sealed.note(value));
         self.env.stats.cache_hits += 1;
         Some(hit)
+    }
+
+    /// The same, with a receipt. The hit may be repeated to the same caller for as long as that holds.
+    pub fn cached_with_receipt(
+        &mut self,
+        now: Instant,
+        caller: &Caller,
+        read: &Read,
+    ) -> Option<(Result<Value, Errno>, Receipt)> {
+        // What is sealed rests on no lease, so nothing could void its receipt.
+        if self.is_of_sealed(caller, read) {
+            return None;
+        }
+        self.tables_used = Some(Vec::new());
+        let (hit, mut receipt) = (self.cached(now, caller, read), Receipt::default());
+        for rank in self.tables_used.take()? {
+            self.sessions.get_mut(&rank)?.cache.end_receipt(&mut receipt);
+        }
+        Some((hit?, receipt))
+    }
+
+    /// For what the owner adds to an inode's cached attributes, such as a read that the rank has yet to hear of.
+    pub fn void_receipts_of(&self, node: Ino) {
+        for session in self.sessions.values() {
+            let home = session.cache.home_of(node).unwrap_or(node);
+            session.cache.void_receipts_of(Resource::core(node));
+            session.cache.void_receipts_of(Resource::directory(home));
+        }
     }
 
     fn cached_under_lease(&mut self, caller: &Caller, read: &Read) -> Hit<Value> {
@@ -205,6 +233,10 @@ impl ClientMachine {
 
     fn table(&mut self, rank: RankId) -> Option<&mut Table> {
         let table = &mut self.sessions.get_mut(&rank)?.cache;
+        if let Some(used) = self.tables_used.as_mut().filter(|used| !used.contains(&rank)) {
+            used.push(rank);
+            table.begin_receipt();
+        }
         table.has_lease(self.env.now).then_some(table)
     }
 }

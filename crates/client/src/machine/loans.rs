@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 use rankfs_proto::{Handle, Ino, Instant, Name, RankId, Resource, probe::Breach, time::CACHE_LEASE};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{ClientMachine, SessionId, Step, cache::Table};
+use super::{
+    ClientMachine, Receipt, SessionId, Step,
+    cache::{Issuer, Table},
+};
 
 /// Nothing shows whether a loan is still in use. So a rank's lease is kept alive for only this long after the last new one.
 const RENEWED_FOR: Duration = Duration::from_secs(10);
@@ -26,6 +29,8 @@ pub struct Review {
     pub ended: Vec<Ino>,
     /// A lease is to be renewed, so the machine needs a poll.
     pub needs_poll: bool,
+    /// For as long as it holds, another review would end no loan and renew no lease, and so may be left out.
+    pub receipt: Receipt,
 }
 
 #[derive(Default)]
@@ -34,6 +39,8 @@ pub(super) struct Loans {
     all: FxHashMap<Ino, (Loan, [RankId; 2])>,
     by_resource: FxHashMap<Resource, FxHashSet<Ino>>,
     lessors: BTreeMap<RankId, Lessor>,
+    /// A new loan voids its receipts. They run out when a lease is next to be renewed.
+    reviews: Option<Issuer>,
 }
 
 struct Lessor {
@@ -86,7 +93,8 @@ impl ClientMachine {
             })
         };
         let [Some(first), Some(second)] = [0, 1].map(lessor_of) else { return false };
-        let Loans { all, by_resource, lessors } = &mut self.loans;
+        let Loans { all, by_resource, lessors, reviews } = &mut self.loans;
+        reviews.iter().for_each(Issuer::void_receipts_for_all);
         for session in [first, second] {
             let new = Lessor { session, last_lent_at: now, renewed: Instant(0) };
             lessors.entry(session.rank).or_insert(new).last_lent_at = now;
@@ -110,22 +118,33 @@ impl ClientMachine {
     /// Ends the loans that the cache no longer vouches for. `now` must have been read after the borrower's call began.
     pub fn review_loans(&mut self, now: Instant) -> Review {
         let (ended, mut needs_poll) = (self.end_unfounded_loans(now), false);
+        let reviews = self.loans.reviews.get_or_insert_with(|| Issuer::new(now));
+        if !ended.is_empty() {
+            reviews.void_receipts_for_all();
+        }
+        let (mut receipt, mut due) = (reviews.receipt_for_all(), Instant::NEVER);
         for (rank, lessor) in &mut self.loans.lessors {
             let session =
                 self.sessions.get_mut(rank).expect("a lessor with no session has just been dropped");
-            let end = session.cache.lease_end();
-            if now + CACHE_LEASE / 2 > end && lessor.renewed != end && now < lessor.last_lent_at + RENEWED_FOR
-            {
+            let (end, is_in_use) = (session.cache.lease_end(), now < lessor.last_lent_at + RENEWED_FOR);
+            if now + CACHE_LEASE / 2 > end && lessor.renewed != end && is_in_use {
                 (lessor.renewed, session.loans_want_renewal, needs_poll) = (end, true, true);
                 self.env.wake_by(now);
             }
+            if is_in_use {
+                // A renewal that is on its way will itself be half spent soon after this.
+                let is_renewing = lessor.renewed == end;
+                due = due.min(if is_renewing { now + CACHE_LEASE / 4 } else { end.minus(CACHE_LEASE / 2) });
+            }
+            receipt.join(session.cache.receipt_for_all());
         }
-        Review { ended, needs_poll }
+        reviews.note_lease(due);
+        Review { ended, needs_poll, receipt }
     }
 
     fn end_unfounded_loans(&mut self, now: Instant) -> Vec<Ino> {
         let (mut ended, has_stopped) = (Vec::new(), self.check_nothing_lost().is_err());
-        let Loans { all, by_resource, lessors } = &mut self.loans;
+        let Loans { all, by_resource, lessors, .. } = &mut self.loans;
         lessors.retain(|rank, lessor| {
             let of_this_rank =
                 || all.iter().filter(|(_, (_, ranks))| ranks.contains(rank)).map(|(&key, _)| key);

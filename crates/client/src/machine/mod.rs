@@ -79,6 +79,7 @@ use std::{
     time::Duration,
 };
 
+pub use cache::Receipt;
 pub use call::*;
 pub use loans::Loan;
 pub use locks::{Inquiry, LockNews};
@@ -133,6 +134,8 @@ pub struct ClientMachine {
     sessions: BTreeMap<RankId, Box<Session>>,
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
+    /// While a hit is being worked out that is to have a receipt.
+    tables_used: Option<Vec<RankId>>,
     reads: FxHashMap<Ticket, OpenRead>,
     scan: Scan,
     searches: searches::Searches,
@@ -173,6 +176,7 @@ impl ClientMachine {
             routes: Routes::default(),
             sessions: BTreeMap::new(),
             lenders: Vec::new(),
+            tables_used: None,
             scan: Scan::default(),
             searches: <_>::default(),
             reads: FxHashMap::default(),

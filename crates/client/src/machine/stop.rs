@@ -82,6 +82,7 @@ impl ClientMachine {
         mark!("client: stopped after a loss");
         self.env.notices.push_back(Notice::Stopped);
         self.sealed.clear();
+        self.sessions.values().for_each(|session| session.cache.void_every_receipt());
         self.fail_reads(&Error::Stopped);
         self.fail_resting(&Error::Stopped);
         for order in self.sessions.values_mut().flat_map(|session| session.window.take_unsent()) {

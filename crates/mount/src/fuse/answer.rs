@@ -104,21 +104,13 @@ impl Answer<Found> for ReplyEntry {
     }
 }
 
+/// For a change of attributes, whose answer the kernel keeps and shows to nobody.
 impl Answer<Attr> for ReplyAttr {
-    fn answer(self, _: &Shared, attr: Attr) {
+    fn answer(self, mount: &Shared, attr: Attr) {
         self.attr(
             &NO_CACHING,
-            &convert::file_attr(convert::shown(attr.handle.ino), &attr.core, &attr.counts),
+            &mount.attr_to_keep(convert::shown(attr.handle.ino), &attr.core, &attr.counts),
         );
-    }
-}
-
-impl Answer<Option<Attr>> for ReplyAttr {
-    fn answer(self, mount: &Shared, attr: Option<Attr>) {
-        match attr {
-            Some(attr) => self.answer(mount, attr),
-            None => self.error(rankfs_fuse::Errno::ESTALE),
-        }
     }
 }
 
@@ -247,5 +239,5 @@ impl Answer<StatFs> for ReplyStatfs {
 pub fn remember(mount: &Shared, found: Found) -> FileAttr {
     let core = found.core.clone();
     let (id, counts) = mount.kernel.remember(found);
-    convert::file_attr(id, &core, &counts)
+    mount.attr_to_keep(id, &core, &counts)
 }

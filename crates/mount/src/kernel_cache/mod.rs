@@ -43,6 +43,7 @@ pub use self::{
     names::moves::alias_of,
     nodes::{
         directories::Position,
+        epoch::Epoch,
         sealed::{Role, SealedNode, Tree},
     },
     pages::{
@@ -64,6 +65,7 @@ use crate::helper::Helper;
 pub use crate::helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper};
 
 pub struct Kernel {
+    pub epoch: Epoch,
     inodes: Inodes,
     file_entries: FileEntries,
     last_lookups: LastLookups,
@@ -129,8 +131,10 @@ impl Found {
 
 impl Kernel {
     pub fn new(root: Handle, mount_point: PathBuf) -> Kernel {
+        let inodes = Inodes::new(root);
         Kernel {
-            inodes: Inodes::new(root),
+            epoch: inodes.epoch.clone(),
+            inodes,
             file_entries: FileEntries::default(),
             last_lookups: LastLookups::new(),
             waited_in_vain_at: Mutex::default(),

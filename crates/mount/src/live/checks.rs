@@ -12,10 +12,13 @@ use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Attr, Caller, Core, Errno};
 use tokio::time::timeout;
 
+use super::judging::Told;
 use crate::{
-    callers,
+    callers, convert,
+    fuse::answer::{FOR_GOOD, NO_CACHING},
     kernel_cache::{HELPER_DIRECTORY, names::loans::Loans},
     serve::{Call, Result, Shared},
+    snapshots::is_past,
 };
 
 const PATIENCE: Duration = Duration::from_millis(25);
@@ -29,8 +32,36 @@ impl Call {
         self.mount.loans.as_deref().filter(|loans| loans.is_recalling(self.pid))
     }
 
-    /// For any GETATTR. None makes the kernel begin its walk again.
-    pub async fn answer_getattr(
+    /// For any GETATTR.
+    pub async fn tell_attributes(
+        self,
+        id: INodeNo,
+        file: Option<FileHandle>,
+        is_within_a_walk: bool,
+    ) -> Result<Told> {
+        let (call, mount) = (self.clone(), &self.mount);
+        let as_told = |attr: &Attr| (convert::shown(attr.handle.ino), attr.core.clone(), attr.counts);
+        let ((shown, core, counts), kept_for) = match mount.kernel.fixed(id) {
+            _ if is_past(id) => (call.past_attributes(id).await?, NO_CACHING),
+            _ if mount.is_an_outsider(self.pid) => (as_told(&call.getattr(id, false).await?), NO_CACHING),
+            Some(node) => {
+                call.check_sealed(&node, file.is_some()).await?;
+                (as_told(&node.attr), if mount.keeps_attributes_of(&node) { FOR_GOOD } else { NO_CACHING })
+            }
+            None => match call.answer_getattr(id, file, is_within_a_walk).await? {
+                Some(attr) => (as_told(&attr), NO_CACHING),
+                None => return Ok(Told(None)),
+            },
+        };
+        let mut attr = mount.attr_to_keep(shown, &core, &counts);
+        if file.is_none() {
+            attr.perm = self.judge(id, &core).await?;
+        }
+        Ok(Told(Some((attr, kept_for))))
+    }
+
+    /// None makes the kernel begin its walk again.
+    async fn answer_getattr(
         self,
         id: INodeNo,
         file: Option<FileHandle>,
@@ -84,7 +115,6 @@ impl Call {
             }
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;
-                self.check_mode_is_not_wider(&attr.core).await?;
             }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
@@ -106,7 +136,6 @@ impl Call {
         }
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
-        self.check_mode_is_not_wider(&attr.core).await?;
         self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid).await
             && callers::waits_in(pid, WALK).await == Ok(true)

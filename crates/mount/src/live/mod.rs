@@ -9,6 +9,7 @@ mod contents;
 mod directories;
 mod held_stores;
 mod holes;
+mod judging;
 pub mod locks;
 mod mappings;
 mod moves;
@@ -20,7 +21,6 @@ mod set_id;
 mod unopened;
 mod writes;
 
-pub use acls::MaybeAcl;
 pub use attributes::Xattr;
 pub use containers::bound_entries::BoundEntries;
 pub use contents::{OpenFile, Source};

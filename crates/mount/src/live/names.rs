@@ -105,7 +105,8 @@ impl Call {
         if Breach::KernelAnswersRenames.planted() {
             return None;
         }
-        let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
+        let (from, old) =
+            kernel.same_inode_at(self.pid, place, found).or_else(|| self.lent_source(place, found))?;
         if self.are_links([(from, &old), place]).await {
             return None;
         }
@@ -115,6 +116,14 @@ impl Call {
             return None;
         }
         Some(from)
+    }
+
+    /// A rename in a directory that the caller may not change [is not noticed](crate::cached), and so may have used a lent name
+    /// with no look-up. This is that name, if the kernel has the same directory beside this one.
+    fn lent_source(&self, (dir, name): Place<'_>, found: Entry) -> Option<(INodeNo, Name)> {
+        let loans = self.mount.loans.as_ref().filter(|_| found.kind == Kind::Directory)?;
+        let old = self.mount.kernel.name_under(dir, found.handle.ino).filter(|old| **old != *name)?;
+        (!loans.has_made_look_up(self.pid, dir, &old)).then_some((dir, old))
     }
 
     /// Whether one file has both names at once. A rename between the two looks would have changed its ctime.

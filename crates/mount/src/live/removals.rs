@@ -37,6 +37,9 @@ impl Call {
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
+        if let Some(loans) = &self.mount.loans {
+            loans.check_not_lent(&(dir, name.clone()))?;
+        }
         let (handle, name) = (self.handle(dir)?, self.behind_alias(dir, &name).await?);
         let found = self.mount.client.own_step(handle, &name).await;
         let rmdir = |expected| Change::Rmdir { dir: handle, name: name.clone(), expected };

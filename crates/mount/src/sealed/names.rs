@@ -7,7 +7,7 @@ use std::{
 
 use futures::TryFutureExt;
 use rankfs_client::Step;
-use rankfs_fuse::{INodeNo, ReplyAttr, ReplyEntry};
+use rankfs_fuse::{INodeNo, ReplyEntry};
 use rankfs_proto::{
     Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
     access::{EXECUTE, WRITE, is_searchable_by_all},
@@ -149,15 +149,14 @@ impl Call {
         }
     }
 
-    pub async fn getattr_sealed(self, node: Arc<SealedNode>, for_opening: bool) -> Result<Arc<SealedNode>> {
-        if !for_opening {
-            if self.is_asked_to_write(&node.attr.core).await {
-                return Err(Errno::NotPermitted);
-            }
-            self.check_mode_is_not_wider(&node.attr.core).await?;
-            self.check_squashed(&node.attr.core).await?;
+    /// For a request for its attributes.
+    pub async fn check_sealed(&self, node: &SealedNode, for_opening: bool) -> Result<()> {
+        if for_opening {
+            return Ok(());
+        } else if self.is_asked_to_write(&node.attr.core).await {
+            return Err(Errno::NotPermitted);
         }
-        Ok(node)
+        self.check_squashed(&node.attr.core).await
     }
 
     /// For what was not reached through a sealed tree. It may still be in one, by another name or since it was reached.
@@ -212,7 +211,7 @@ impl Shared {
     }
 
     /// Only with the name, since every look-up would spoil the inode number again. And only if no check of them needs our word.
-    fn keeps_attributes_of(&self, node: &SealedNode) -> bool {
+    pub fn keeps_attributes_of(&self, node: &SealedNode) -> bool {
         let core = &node.attr.core;
         let needs_our_word = self.sealed.guards_access || self.hides_acl_from_kernel(core);
         node.is_name_kept() && (!needs_our_word || core.kind == Kind::Symlink)
@@ -223,7 +222,7 @@ impl Shared {
 impl Answer<(u32, Lookup)> for ReplyEntry {
     fn answer(self, mount: &Shared, (pid, lookup): (u32, Lookup)) {
         if !matches!(&lookup, Lookup::Ordinary(found) if found.core.kind == Kind::File) {
-            mount.loans.iter().for_each(|loans| loans.review());
+            mount.loans.iter().for_each(|loans| _ = loans.review());
         }
         match lookup {
             Lookup::Ordinary(found) => {
@@ -251,7 +250,7 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                 // This answer gives the node id as the inode number. If they differ, `stat` must ask once.
                 let is_exact = keeps_attributes && id == mount.kernel.id(attr.handle.ino);
                 let counts = Counts { links: attr.counts.links.max(1), ..attr.counts };
-                let attr = convert::file_attr(id, &attr.core, &counts);
+                let attr = mount.attr_to_keep(id, &attr.core, &counts);
                 self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
             }
             Lookup::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
@@ -260,16 +259,6 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &nothing, GENERATION);
             }
         }
-    }
-}
-
-impl Answer<Arc<SealedNode>> for ReplyAttr {
-    fn answer(self, mount: &Shared, node: Arc<SealedNode>) {
-        let Attr { handle, core, counts } = &node.attr;
-        self.attr(
-            &kept_if(mount.keeps_attributes_of(&node)),
-            &convert::file_attr(convert::shown(handle.ino), core, counts),
-        );
     }
 }
 

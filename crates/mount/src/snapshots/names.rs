@@ -148,7 +148,7 @@ impl Answer<Found> for ReplyEntry {
             Found::Past(dir, node) => {
                 let id = mount.past.nodes.lock().remember(dir, node.clone());
                 // This gives the node id as the inode number, so `stat` must ask.
-                self.entry(&NO_CACHING, &node.attributes(id), GENERATION)
+                self.entry(&NO_CACHING, &mount.attr_to_keep(id, &node.core(), &node.counts()), GENERATION)
             }
         }
     }

@@ -3,15 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use rankfs_fuse::{FileAttr, INodeNo};
+use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Attr, Core, Counts, Ino, Kind, Name,
     attr::{SET_GID, SET_UID},
     snapshot::SnapshotId,
 };
 use rustc_hash::FxHashMap;
-
-use crate::convert;
 
 /// The present's ids are below 2^53, or have the top bit.
 const FIRST_ID: u64 = 1 << 62;
@@ -112,11 +110,10 @@ impl Node {
         core
     }
 
-    pub fn attributes(&self, id: INodeNo) -> FileAttr {
-        let counts = match self {
+    pub fn counts(&self) -> Counts {
+        match self {
             Node::Index(_) => Counts { links: 1, ..Counts::default() },
             Node::Inode(inode) => inode.attr.counts,
-        };
-        convert::file_attr(id, &self.core(), &counts)
+        }
     }
 }

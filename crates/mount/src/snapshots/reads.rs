@@ -4,11 +4,8 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt, sync::Arc};
 
 use bytes::Bytes;
 use rankfs_client::file::{Access, CAPABILITIES, Directory, File};
-use rankfs_fuse::{
-    FileAttr, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen,
-    Whence,
-};
-use rankfs_proto::{Errno, Kind, Name, acl::Which};
+use rankfs_fuse::{FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen, Whence};
+use rankfs_proto::{Core, Counts, Errno, Kind, Name, access::EXECUTE, acl::Which};
 
 use super::{
     clients::Reader,
@@ -16,7 +13,8 @@ use super::{
 };
 use crate::{
     convert,
-    fuse::answer::{Answer, NO_CACHING},
+    fuse::answer::Answer,
+    kernel_cache::FMODE_EXEC,
     live::Xattr,
     serve::{Call, Result, Shared},
 };
@@ -37,14 +35,15 @@ impl Call {
         Ok((self.mount.past.clients.of(inode.snapshot).await?, inode))
     }
 
-    /// The kernel answers `access` by the mode alone. So it keeps none, and is refused them for that.
-    pub async fn past_attributes(self, id: INodeNo) -> Result<FileAttr> {
+    /// The kernel answers `access` by the mode alone. So it keeps none, and is refused them for that. They come with
+    /// the inode number to show.
+    pub async fn past_attributes(self, id: INodeNo) -> Result<(INodeNo, Core, Counts)> {
         let node = self.mount.past.node(id)?;
         let core = node.core();
         if matches!(core.kind, Kind::File | Kind::Directory) && self.is_asked_to_write(&core).await {
             return Err(Errno::ReadOnly);
         }
-        Ok(node.attributes(self.mount.past.number_of(&node)))
+        Ok((self.mount.past.number_of(&node), core, node.counts()))
     }
 
     pub async fn past_readlink(self, id: INodeNo) -> Result<Bytes> {
@@ -78,11 +77,16 @@ impl Call {
     }
 
     pub async fn past_open(self, id: INodeNo, flags: i32) -> Result<Opened> {
-        let access = Access::from_flags(flags);
+        let mut access = Access::from_flags(flags);
         if access.write || access.truncate {
             return Err(Errno::ReadOnly);
         }
         let (reader, inode) = self.past_inode(id).await?;
+        // A program need not be readable. Nobody can write to it here, so it does not count as running.
+        if flags & FMODE_EXEC != 0 {
+            reader.client.may(&self.caller, EXECUTE, &inode.attr.core)?;
+            access.read = false;
+        }
         let (file, _) = reader.files.open(&self.caller, inode.attr.handle, access).await?;
         Ok(Opened::File { file, _reader: reader })
     }
@@ -142,12 +146,6 @@ impl Call {
             }
             Opened::File { .. } => return Err(Errno::NotDirectory),
         }))
-    }
-}
-
-impl Answer<FileAttr> for ReplyAttr {
-    fn answer(self, _: &Shared, attributes: FileAttr) {
-        self.attr(&NO_CACHING, &attributes);
     }
 }
 

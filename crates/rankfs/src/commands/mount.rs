@@ -52,7 +52,7 @@ pub struct Args {
     /// As for mount(8): ro, noatime, nodiratime, noexec, suid and sync. Also:
     ///   [no]allow_other          Let every user in. Root's mounts do by default
     ///   dev                      Allow devices
-    ///   noacl                    A little faster, if nobody uses access control lists
+    ///   noacl                    Faster on some kernels, if nobody uses access control lists
     ///   async                    Stay fast even where syncfs and umount would then save nothing,
     ///                            as in a container without loop devices
     ///   mmap                     Allow writable shared mappings on such a mount, though only

@@ -313,6 +313,16 @@ fn endless_loans() {
 }
 
 #[test]
+fn endless_receipts() {
+    is_noticed_by_script(Breach::EndlessReceipts, loans::change_what_is_lent);
+}
+
+#[test]
+fn unvoided_receipts() {
+    is_noticed(Breach::UnvoidedReceipts, loans::change_what_is_lent);
+}
+
+#[test]
 fn unrecalled_loans() {
     is_noticed(Breach::UnrecalledLoans, loans::change_what_is_lent);
 }

@@ -8,6 +8,7 @@ mod invalidations;
 mod learn;
 mod losses;
 mod own_names;
+mod receipts;
 mod touched;
 mod values;
 
@@ -16,9 +17,11 @@ use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, pr
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+pub use self::receipts::Receipt;
 use self::{directories::Directories, invalidations::Invalidations, values::Cached};
 pub(super) use self::{
     invalidations::Stamp,
+    receipts::Issuer,
     values::{Extras, Listing},
 };
 
@@ -112,6 +115,7 @@ impl Table {
 
     pub fn renew(&mut self, until: Instant) {
         self.lease_end = self.lease_end.max(until);
+        self.losses.issuer.iter().for_each(|issuer| issuer.note_lease(self.lease_end));
     }
 
     /// Called every few seconds, so that only revokes which come close together look like a clearance.
@@ -183,6 +187,7 @@ impl Table {
     fn get(&mut self, resource: Resource) -> Option<&Cached> {
         let slot = self.slots.get_mut(&resource)?;
         slot.used = true;
+        self.losses.issuer.iter_mut().for_each(|issuer| issuer.note_use(resource));
         Some(&slot.value)
     }
 }

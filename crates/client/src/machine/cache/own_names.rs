@@ -32,6 +32,7 @@ impl Table {
         };
         let Some(slot) = self.slots.get_mut(&Resource::own_names(dir.ino)) else { return };
         self.weight -= slot.value.weight();
+        self.losses.note(Resource::own_names(dir.ino));
         if let Cached::OwnNames { hashes, .. } = &mut slot.value {
             hashes.insert(hash(dir.ino, name));
         }

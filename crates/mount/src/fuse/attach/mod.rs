@@ -9,6 +9,7 @@
 //! mapping stay in the kernel, so such a mount refuses the mappings.
 
 pub mod canary;
+mod list_probe;
 mod loop_device;
 mod tripwire;
 
@@ -16,14 +17,16 @@ use std::{
     fs::{self, File},
     io,
     os::{
-        fd::{AsFd, IntoRawFd, OwnedFd},
+        fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd},
         unix::fs::MetadataExt,
     },
     path::Path,
     thread,
 };
 
-use rankfs_fuse::{Config, Connection, MountOption, mount_on_block_device, open_device};
+use rankfs_fuse::{
+    Config, Connection, InitFlags, MountOption, Session, Staffing, Terms, mount_on_block_device, open_device,
+};
 use rustix::{
     fs::{CWD, FileType, MemfdFlags, Mode, OFlags, memfd_create, mknodat},
     mount::{
@@ -32,8 +35,8 @@ use rustix::{
     process::{chroot, fchdir},
 };
 
-pub use self::tripwire::Tripwire;
 use self::tripwire::Wire;
+pub use self::{list_probe::kernel_always_asks_for_lists, tripwire::Tripwire};
 use crate::{dispatch::Filesystem, fuse::table, kernel_cache::release};
 
 pub struct Attached {
@@ -104,6 +107,21 @@ pub fn mount_nowhere(kind: &str, settings: &[(&str, String)]) -> io::Result<Owne
     settings.iter().try_for_each(|(key, value)| fsconfig_set_string(&draft, *key, value))?;
     fsconfig_create(&draft)?;
     Ok(fsmount(&draft, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+}
+
+/// A FUSE file system whose top is a file, and that has no path. It gives the connection, that file, and the session to run.
+fn one_file_nowhere(filesystem: impl rankfs_fuse::Filesystem) -> io::Result<(File, OwnedFd, Session)> {
+    let connection = open_to_write("/dev/fuse")?;
+    let settings = [
+        ("fd", connection.as_raw_fd().to_string()),
+        ("rootmode", "100000".to_owned()),
+        ("user_id", rustix::process::getuid().as_raw().to_string()),
+        ("group_id", rustix::process::getgid().as_raw().to_string()),
+    ];
+    let top = mount_nowhere("fuse", &settings)?;
+    let terms = Terms { flags: InitFlags::empty(), max_transfer: 4096, max_pages: 1, max_background: 16 };
+    let accepted = Connection::accept(connection.try_clone()?.into(), |_| terms)?;
+    Ok((connection, top, Session::new(accepted, filesystem, Staffing::OneThread)))
 }
 
 /// Gives this thread a root directory of its own, which holds only that block device, and goes when the thread does.

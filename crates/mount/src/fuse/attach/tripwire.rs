@@ -23,8 +23,8 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_fuse::{
-    Connection, Errno, FileHandle, FopenFlags, INodeNo, InitFlags, LockOwner, OpenFlags, ReplyAttr,
-    ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, Session, Staffing, Terms, WriteFlags,
+    Errno, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
+    ReplyOpen, ReplyWrite, Request, WriteFlags,
 };
 use rustix::{
     cmsg_space,
@@ -34,7 +34,7 @@ use rustix::{
 
 use super::{
     canary::{FOR_EVER, attributes},
-    mount_nowhere, open_to_write,
+    one_file_nowhere, open_to_write,
 };
 use crate::serve::Shared;
 
@@ -90,22 +90,8 @@ pub struct Tripwire {
 impl Wire {
     /// Also returns the file for the loop device to stand on.
     pub fn lay() -> io::Result<(Wire, OwnedFd)> {
-        let connection = open_to_write("/dev/fuse")?;
-        let settings = [
-            ("fd", connection.as_raw_fd().to_string()),
-            ("rootmode", "100000".to_owned()),
-            ("user_id", rustix::process::getuid().as_raw().to_string()),
-            ("group_id", rustix::process::getgid().as_raw().to_string()),
-        ];
-        let (top, state) = (mount_nowhere("fuse", &settings)?, Arc::default());
-        let terms = Terms {
-            flags: InitFlags::empty(),
-            max_transfer: PAGE.len() as u32,
-            max_pages: 1,
-            max_background: 16,
-        };
-        let accepted = Connection::accept(connection.try_clone()?.into(), |_| terms)?;
-        let session = Session::new(accepted, Backing(Arc::clone(&state)), Staffing::OneThread);
+        let state = Arc::default();
+        let (connection, top, session) = one_file_nowhere(Backing(Arc::clone(&state)))?;
         thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.

@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 use rankfs_fuse::INodeNo;
 
 use super::links::TAKEN_IN_WITHIN;
-use crate::{callers, kernel_cache::Kernel};
+use crate::{
+    callers,
+    kernel_cache::{Kernel, nodes::inodes::Known},
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Long enough for a walk to go from a look-up to its check.
@@ -48,12 +51,15 @@ impl News {
         }
     }
 
+    pub fn is_old(&self) -> bool {
+        self.told_at.elapsed() >= TAKEN_IN_WITHIN
+    }
+
     /// Whether a thread has surely dealt with enough answers. It has with all but its last, and with that if it is the `asker`.
     fn is_taken_in(&self, asker: u32) -> bool {
         let dealt_with =
             |thread| self.told_to.iter().filter(|&&it| it == thread).count() - usize::from(thread != asker);
-        self.told_to.iter().any(|&thread| dealt_with(thread) >= self.answers_needed)
-            || self.told_at.elapsed() >= TAKEN_IN_WITHIN
+        self.told_to.iter().any(|&thread| dealt_with(thread) >= self.answers_needed) || self.is_old()
     }
 
     /// Whether no proof is on its way, as when all who were told are waiting for a list. A notice then has nothing to spoil.
@@ -84,14 +90,18 @@ impl Kernel {
                     .news
                     .iter_mut()
                     .for_each(|news| (news.told_to, news.answers_needed) = (Vec::new(), 2));
-                known.permissions.note_notice();
-                known.links.note_notice(thread);
-                // Under the lock, so that no news can come in between.
-                self.drop_pending_answers(id);
+                self.forbid_keeping(id, known, thread);
             }
             must_wait
         });
         !must_wait
+    }
+
+    /// The notice goes under the inode's lock, so that no news can come in between.
+    pub(super) fn forbid_keeping(&self, id: INodeNo, known: &mut Known, thread: u32) {
+        known.permissions.note_notice();
+        known.links.note_notice(thread);
+        self.drop_pending_answers(id);
     }
 }
 

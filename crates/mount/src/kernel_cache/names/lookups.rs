@@ -188,12 +188,12 @@ impl Kernel {
         }
     }
 
-    pub fn is_misled(&self, pid: u32) -> bool {
-        self.last_lookups
-            .shard(pid)
-            .by_thread
-            .get(&pid)
-            .is_some_and(|last| matches!(last.since, Since::Misled(..)))
+    /// Whether the thread has asked nothing since a look-up. None if that has misled it.
+    pub fn has_only_looked_up(&self, pid: u32) -> Option<bool> {
+        match self.last_lookups.shard(pid).by_thread.get(&pid).map(|last| &last.since) {
+            Some(Since::Misled(..)) => None,
+            since => Some(matches!(since, Some(Since::Nothing(_)))),
+        }
     }
 
     /// Fails the request that follows such a look-up, and first makes the thread walk again. But its call may have ended

@@ -10,3 +10,4 @@ pub mod permissions;
 pub mod stale;
 pub mod stand_ins;
 pub mod unlinked;
+pub mod wide_modes;

@@ -49,6 +49,13 @@ impl Kernel {
         self.inodes.directories.lock().position(id).cloned()
     }
 
+    /// The same, if the kernel surely has it there, under its true name.
+    pub fn settled_position(&self, id: INodeNo) -> Option<Position> {
+        let directories = self.inodes.directories.lock();
+        let is_unsettled = |moves: &Moves| moves.is_in_doubt || moves.is_dropped || moves.true_name.is_some();
+        directories.position(id).filter(|_| !directories.moves.get(&id).is_some_and(is_unsettled)).cloned()
+    }
+
     /// The directory that the kernel has at this name.
     pub fn directory_at(&self, dir: INodeNo, name: &Name) -> Option<(INodeNo, Ino)> {
         let directories = self.inodes.directories.lock();
@@ -75,6 +82,12 @@ impl Kernel {
         let directories = self.inodes.directories.lock();
         let behind_alias = directories.moves.get(&id).and_then(|moves| moves.true_name.clone());
         behind_alias.or_else(|| Some(directories.position(id)?.name.clone()))
+    }
+
+    /// The name by which the kernel has a directory under this parent.
+    pub fn name_under(&self, parent: INodeNo, dir: Ino) -> Option<Name> {
+        let directories = self.inodes.directories.lock();
+        Some(directories.position(directories.id_under(parent, dir)?)?.name.clone())
     }
 
     pub fn last_name(&self, dir: Ino) -> Option<Name> {
@@ -176,7 +189,7 @@ impl Kernel {
             Some(old) => directories.put(id, old),
             None => directories.vacate(id),
         }
-        directories.moves.entry(id).or_default().is_in_doubt = true;
+        directories.doubt_place(id);
     }
 
     /// Whether the kernel would walk again after ESTALE.

@@ -13,8 +13,12 @@ use std::time::{Duration, Instant};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Kind};
 
-use super::{acls::News, links::TAKEN_IN_WITHIN};
-use crate::kernel_cache::{HELPER_DIRECTORY, Kernel};
+use super::{
+    acls::News,
+    links::TAKEN_IN_WITHIN,
+    wide_modes::{Keeping, wide_mode},
+};
+use crate::kernel_cache::{HELPER_DIRECTORY, Kernel, Role};
 
 /// A touch needs the file's lock, and may need one that the caller holds.
 const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,27 +37,38 @@ pub(in crate::kernel_cache) struct Permissions {
     ask_again_after: Duration,
     pub news: Option<Box<News>>,
     last_notice: Option<Instant>,
+    has_just_changed: bool,
+    pub keeping: Keeping,
+    pub has_been_wide: bool,
 }
 
-type Rights = (u16, u32, u32);
+type Rights = (u16, u16, u32, u32);
 
 fn rights(core: &Core) -> Rights {
-    (core.mode, core.uid, core.gid)
+    (core.mode, wide_mode(core), core.uid, core.gid)
 }
 
 impl Permissions {
     pub fn new(core: &Core) -> Permissions {
-        Permissions { told: Some((rights(core), Instant::now())), ..Permissions::default() }
+        let mut new = Permissions::default();
+        new.set(core);
+        new
     }
 
     /// For an answer that the kernel may drop.
     pub fn offer(&mut self, core: &Core) {
+        self.has_been_wide |= wide_mode(core) != core.mode;
         if let Some((old, at)) = self.told.replace((rights(core), Instant::now()))
             && old != rights(core)
         {
-            self.told_others_at = Some(at);
-            self.news = Some(News::new(self.last_notice).into());
+            (self.told_others_at, self.has_just_changed) = (Some(at), true);
+            (self.news, self.keeping) = (Some(News::new(self.last_notice).into()), Keeping::Unknown);
         }
+    }
+
+    /// Whether other rights have been offered since the last call.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_just_changed)
     }
 
     /// The latest offer goes to this thread.
@@ -71,7 +86,8 @@ impl Permissions {
     /// For one that it always keeps.
     pub fn set(&mut self, core: &Core) {
         (self.told, self.told_others_at) = (Some((rights(core), Instant::now())), None);
-        self.news = None;
+        (self.news, self.keeping) = (None, Keeping::Surely);
+        self.has_been_wide |= wide_mode(core) != core.mode;
     }
 }
 
@@ -111,13 +127,14 @@ impl Kernel {
         })
     }
 
-    /// What the kernel was last told of an inode outside sealed trees, if it has surely taken that mode and owner in.
+    /// What the kernel was last told of an inode that can change, if it has surely taken that mode and owner in.
     pub fn steady_attributes(&self, id: INodeNo) -> Option<Attr> {
         self.inodes.with(id, |known| {
             let is_settled =
                 |at: Instant| known.attr.core.kind == Kind::Directory && at.elapsed() >= TAKEN_IN_WITHIN;
             (id != HELPER_DIRECTORY
-                && known.sealed.is_none()
+                && known.sealed.as_ref().is_none_or(|node| node.role == Role::Top)
+                && known.permissions.news.as_ref().is_none_or(|news| news.is_old())
                 && known.permissions.told_others_at.is_none_or(is_settled))
             .then(|| known.attr.clone())
         })

@@ -14,7 +14,7 @@ use rankfs_proto::{Ino, Name};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::kernel_cache::{
-    Kernel,
+    Epoch, Kernel,
     names::moves::{Moves, aliased},
 };
 
@@ -30,6 +30,7 @@ pub struct Directories {
     openings: FxHashMap<Ino, Vec<INodeNo>>,
     spare_ids_used: u64,
     last_move: Option<Instant>,
+    epoch: Epoch,
 }
 
 /// Where the kernel has a directory.
@@ -91,6 +92,10 @@ impl Kernel {
 }
 
 impl Directories {
+    pub fn new(epoch: Epoch) -> Directories {
+        Directories { epoch, ..Directories::default() }
+    }
+
     /// The id for a directory that was found here: `usual`, unless the kernel has that under another parent.
     pub fn enter(&mut self, position: Position, usual: INodeNo, is_locked: impl Fn() -> bool) -> INodeNo {
         let known = self.by_inode.get(&(position.parent, position.ino));
@@ -107,8 +112,8 @@ impl Directories {
         let old = self.positions.get(&id).filter(|old| **old != position).cloned();
         self.put(id, position);
         if old.is_some() {
-            let moves = self.moves.entry(id).or_default();
-            (moves.came_from, moves.is_in_doubt) = (old, true);
+            self.moves.entry(id).or_default().came_from = old;
+            self.doubt_place(id);
         }
         id
     }
@@ -216,9 +221,16 @@ impl Directories {
         }
     }
 
+    /// The kernel may have it elsewhere.
+    pub fn doubt_place(&mut self, id: INodeNo) {
+        self.moves.entry(id).or_default().is_in_doubt = true;
+        self.epoch.end();
+    }
+
     pub fn note_dropped(&mut self, id: INodeNo) {
         if self.positions.contains_key(&id) {
             self.moves.entry(id).or_default().is_dropped = true;
+            self.epoch.end();
         }
     }
 
@@ -237,6 +249,7 @@ impl Directories {
         if self.positions.get(&id) != Some(&position) {
             if self.positions.contains_key(&id) {
                 self.last_move = Some(Instant::now());
+                self.epoch.end();
             }
             self.forget(id);
         } else if let Some(moves) = self.moves.get_mut(&id) {

@@ -12,7 +12,7 @@ use super::directories::{Directories, Position};
 use crate::{
     helper,
     kernel_cache::{
-        Found, Kernel, Node, SealedNode, Tree,
+        Epoch, Found, Kernel, Node, SealedNode, Tree,
         names::{
             links::{Links, with_spare_link},
             permissions::Permissions,
@@ -32,6 +32,7 @@ const MAX_LOGGED_DEPTH: usize = 64;
 
 pub(in crate::kernel_cache) struct Inodes {
     root: Ino,
+    pub epoch: Epoch,
     shards: [Mutex<Shard>; SHARDS],
     /// Locked before a shard.
     pub directories: Mutex<Directories>,
@@ -314,7 +315,9 @@ impl Known {
 impl Inodes {
     pub fn new(root: Handle) -> Inodes {
         let shards = std::array::from_fn(|_| Mutex::default());
-        let inodes = Inodes { root: root.ino, shards, directories: Mutex::default() };
+        let epoch = Epoch::default();
+        let inodes =
+            Inodes { root: root.ino, shards, directories: Directories::new(epoch.clone()).into(), epoch };
         inodes.count(
             INodeNo::ROOT,
             (INodeNo::ROOT, Name::default()),
@@ -333,6 +336,7 @@ impl Inodes {
         let Some(known) = known.get_mut(&id) else { return T::default() };
         let outcome = act(known);
         known.weigh(weight, added);
+        self.note_new_rights(known);
         outcome
     }
 
@@ -402,7 +406,14 @@ impl Inodes {
         }
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
         known.weigh(&mut shard.weight, &mut shard.added);
+        self.note_new_rights(known);
         known.attr.counts
+    }
+
+    fn note_new_rights(&self, known: &mut Known) {
+        if known.permissions.take_change() && known.attr.core.kind == Kind::Directory {
+            self.epoch.end();
+        }
     }
 
     fn shard(&self, id: INodeNo) -> &Mutex<Shard> {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
-use rankfs_client::{Client, Step, machine::Loan};
+use rankfs_client::{Client, Receipt, Step, machine::Loan};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Name, access::EXECUTE};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -61,10 +61,10 @@ impl Book {
         }
     }
 
-    pub fn review(&mut self) {
-        for ino in self.client.review_loans() {
-            self.doubt(self.kernel.id(ino));
-        }
+    pub fn review(&mut self) -> Receipt {
+        let (ended, receipt) = self.client.review_loans();
+        ended.into_iter().for_each(|ino| self.doubt(self.kernel.id(ino)));
+        receipt
     }
 
     pub fn note_request(&mut self, thread: u32) {
@@ -126,8 +126,13 @@ impl Book {
         self.in_doubt.get(&dir).is_some_and(|ids| ids.contains(&id))
     }
 
+    pub fn doubts_a_name_in(&self, dir: INodeNo) -> bool {
+        self.in_doubt.contains_key(&dir)
+    }
+
     fn doubt(&mut self, id: INodeNo) {
         if let Some(LentName { place: (dir, _), loan, .. }) = self.names.get(&id) {
+            self.kernel.epoch.end();
             self.client.end_loan(loan.ino());
             self.in_doubt.entry(*dir).or_default().insert(id);
         }

@@ -18,13 +18,13 @@ mod walks;
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
-use rankfs_client::{Client, Step};
+use rankfs_client::{Client, Receipt, Step};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Name};
 use tokio::{sync::Notify, time::timeout};
 
 use self::{book::Book, recall::Errand};
-use crate::{callers::Purpose, kernel_cache::Kernel};
+use crate::kernel_cache::Kernel;
 
 /// Mostly a lease has only lapsed, and asking is far cheaper than a recall. But the caller may have no need of that rank.
 const PATIENCE_WITH_A_RANK: Duration = Duration::from_millis(20);
@@ -50,8 +50,8 @@ impl Loans {
     }
 
     /// For any answer after which a walk goes on, so that it meets nothing that is older than that answer.
-    pub fn review(&self) {
-        drop(self.reviewed());
+    pub fn review(&self) -> Receipt {
+        self.book.lock().review()
     }
 
     fn reviewed(&self) -> MutexGuard<'_, Book> {
@@ -115,16 +115,20 @@ impl Loans {
         }
     }
 
-    /// Stands for both ends of a check, if its caller is not privileged. False if either has more to do.
-    pub fn lets_pass(&self, thread: u32, id: INodeNo, is_within_a_walk: bool) -> bool {
-        if !Purpose::surely_passes(thread) {
-            return false;
-        }
+    /// Stands for the end of a check, unless that would wait. Says whether it [vouches for the way](Self::vouches_for_way_to).
+    pub fn settle_without_waiting(&self, thread: u32, id: INodeNo) -> Option<bool> {
         let mut book = self.reviewed();
         book.note_request(thread);
-        !book.walks.contains_key(&thread)
-            && (is_within_a_walk || book.has_names_above(id))
-            && book.settle_names_in(id).is_empty()
+        book.settle_names_in(id).is_empty().then(|| book.has_names_above(id))
+    }
+
+    /// The thread has taken in any name that it was last lent.
+    pub fn note_request(&self, thread: u32) {
+        self.book.lock().note_request(thread);
+    }
+
+    pub fn doubts_a_name_in(&self, dir: INodeNo) -> bool {
+        self.reviewed().doubts_a_name_in(dir)
     }
 
     /// Whether all the names above a directory are lent, which shows that it is still where the kernel has it.

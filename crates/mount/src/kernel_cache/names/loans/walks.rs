@@ -72,6 +72,11 @@ impl Loans {
         book.walks.insert(thread, Walk { purpose, privileged, call, serial, checked });
     }
 
+    /// Whether the thread has been seen to be about to change this name, so that it has had to look that up.
+    pub fn has_made_look_up(&self, thread: u32, dir: INodeNo, name: &Name) -> bool {
+        self.book.lock().walks.get(&thread).is_some_and(|walk| walk.must_look_up(dir, name))
+    }
+
     /// An overlay asks this of each layer, even of a mount's top, which it reaches with no check.
     pub async fn note_statfs(self: &Arc<Self>, thread: u32) {
         if thread == UNSEEN || Purpose::of(thread).await.0 == Purpose::Stack {
@@ -79,8 +84,8 @@ impl Loans {
         }
     }
 
-    /// The kernel would move a lent name to where nobody knows of it. A rename gets so far only if the mount has
-    /// misread its call. It is made to walk again, and that walk has to ask.
+    /// The kernel would move a lent name to where nobody knows of it. A rename or an `rmdir` gets so far only
+    /// if the mount has misread its call, or if it has only just got the right. It is made to walk again, and that walk has to ask.
     pub fn check_not_lent(&self, place: &(INodeNo, Name)) -> Result<(), Errno> {
         let mut book = self.book.lock();
         if !book.has_name(place) {

@@ -22,7 +22,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_fuse::FileHandle;
-use rankfs_proto::{Errno, Handle, Ino, lock::LockMode};
+use rankfs_proto::{Caller, Errno, Handle, Ino, lock::LockMode};
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ use crate::{
         OpenFile,
         locks::jobs::{self, Process, Tenure, Tie},
     },
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 /// The C library's `opendir` has both, as do the programs that walk trees.
@@ -148,6 +148,19 @@ impl DirectoryLocks {
             }
         }
         true
+    }
+}
+
+impl Shared {
+    /// Whether the caller's own job has a directory open that is watched. Other jobs' must not slow it down (bug H34).
+    pub fn may_have_locked_a_directory(&self, caller: &Caller) -> bool {
+        let locks = &self.directory_locks;
+        locks.may_have_any()
+            && !self.jobs.look_at(caller.thread.0, caller.uid).is_ok_and(|caller| {
+                let entries = locks.watchlist.entries.lock();
+                let has_none = |it| entries.range((it, 0)..(it, usize::MAX)).next().is_none();
+                caller.ties_above().map(Heading::Opener).all(has_none)
+            })
     }
 }
 

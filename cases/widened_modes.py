@@ -1,0 +1,266 @@
+"""A kernel that is not told of access lists keeps a wider mode, and the mount judges what that lets through.
+
+Each case compares with a local disk, so it holds too where the kernel is told of lists.
+"""
+
+import ctypes
+import errno
+import multiprocessing
+import os
+import random
+import shutil
+import socket
+import stat
+import subprocess
+
+from access import local_disk, mount_with
+from acls import ACCESS, FRIEND, GROUP, MEMBER, OWNER, STRANGER, setfacl, verdict
+from loans import trips_of_a_stat
+from rig import become, case
+
+OTHER_GROUP, PARTNER, OF_BOTH = 7010, 7011, 7012
+LIBC = ctypes.CDLL(None, use_errno=True)
+ANY_EVENT, CAPABILITIES_VERSION = 0xFFF, 0x20080522
+RIGHTS = ["-", "r", "x", "rx", "rw", "wx", "rwx"]
+
+
+def give_up_capabilities():
+    assert LIBC.capset((ctypes.c_uint32 * 2)(CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()) == 0
+
+
+def act_as_another():
+    """As a set-user-id program does. `access` goes by the real user."""
+    os.setgroups([])
+    os.setgid(STRANGER)
+    os.setresuid(STRANGER, FRIEND, FRIEND)
+
+
+USERS = {
+    "owner": lambda: become(OWNER, [GROUP]),
+    "member": lambda: become(MEMBER, [GROUP]),
+    "friend": lambda: become(FRIEND),
+    "partner": lambda: become(PARTNER, [OTHER_GROUP]),
+    "of both groups": lambda: become(OF_BOTH, [GROUP, OTHER_GROUP]),
+    "stranger": lambda: become(STRANGER),
+    "root": lambda: None,
+    "root without capabilities": give_up_capabilities,
+    "set-user-id": act_as_another,
+}
+
+
+def as_one_of_them(user, work):
+    ours, theirs = multiprocessing.Pipe()
+    process = multiprocessing.Process(target=lambda: (USERS[user](), theirs.send(work())), daemon=True)
+    process.start()
+    theirs.close()
+    return ours.recv()
+
+
+def outcome(call, *arguments):
+    try:
+        return call(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def watch(path):
+    watcher = LIBC.inotify_init()
+    is_allowed = LIBC.inotify_add_watch(watcher, bytes(path), ANY_EVENT) >= 0
+    os.close(watcher)
+    return is_allowed
+
+
+def connect(path):
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(str(path))
+
+
+def opens(path, flags):
+    os.close(os.open(path, flags | os.O_NONBLOCK))
+
+
+def list_from_inside(path):
+    """Its last step is a check of the directory itself, after which a kernel may believe that it has no list."""
+    os.chdir(path)
+    return os.getxattr(".", ACCESS)
+
+
+def attempts(top, may_change):
+    """All that a user may try on each kind of inode. None of it leaves a change behind."""
+    seen = {}
+    for place in sorted(top.iterdir()):
+        folder, file, program, pipe, plug = (place / name for name in ("dir", "file", "program", "pipe", "socket"))
+        calls = {
+            "enter": (list_from_inside, folder),
+            "pass": (opens, folder / "..", os.O_PATH),
+            "find": (opens, folder / "inner", os.O_PATH),
+            "list": (os.listdir, folder),
+            "read": (opens, file, os.O_RDONLY),
+            "read the pipe": (opens, pipe, os.O_RDONLY),
+            "read an attribute": (os.getxattr, file, "user.absent"),
+            "run": (subprocess.call, [program]),
+        }
+        for path in (folder, file, pipe):
+            calls[f"mode of {path.name}"] = (lambda it: oct(it.stat().st_mode), path)
+            calls[f"watch {path.name}"] = (watch, path)
+            for rights in (4, 1, 5, *((2, 6) if may_change else ())):
+                calls[f"access {path.name} {rights}"] = (os.access, path, rights)
+        if may_change:
+            calls |= {
+                "write": (opens, file, os.O_WRONLY),
+                "update": (opens, file, os.O_RDWR),
+                "empty": (opens, file, os.O_RDONLY | os.O_TRUNC),
+                "touch": (os.utime, file),
+                "truncate": (os.truncate, file, 0),
+                "write to the pipe": (opens, pipe, os.O_RDWR),
+                "connect": (connect, plug),
+                "make": (lambda it: (it.mkdir(), it.rmdir()), folder / "new"),
+                "create": (lambda it: (opens(it, os.O_CREAT | os.O_WRONLY), it.unlink()), folder / "new"),
+            }
+        seen |= {(place.name, name): outcome(*call) for name, call in calls.items()}
+    return seen
+
+
+def make_listed_trees(tops, count):
+    """The same random lists in each. Their seed is fixed."""
+    dice = random.Random(7)
+    whom = [f"u:{FRIEND}", f"u:{MEMBER}", "u:0", f"g:{OTHER_GROUP}", "g:", "m:", "o:"]
+    for number in range(count):
+        entries = ",".join(f"{who}:{dice.choice(RIGHTS)}" for who in whom if dice.random() < 0.75 or who == whom[0])
+        for place in (top / str(number) for top in tops):
+            (place / "dir/inner").mkdir(parents=True)
+            (place / "file").touch()
+            shutil.copy("/bin/true", place / "program")
+            os.mkfifo(place / "pipe")
+            os.mknod(place / "socket", stat.S_IFSOCK | 0o600)
+            for path in place.iterdir():
+                os.chown(path, OWNER, GROUP)
+                path.chmod(0o750)
+            setfacl("-m", entries, *place.iterdir())
+
+
+def differences(ours, disks, may_change):
+    wrong = []
+    for user in USERS:
+        seen, expected = (as_one_of_them(user, lambda top=top: attempts(top, may_change)) for top in (ours, disks))
+        assert expected
+        wrong += [(user, *key, seen[key], expected[key]) for key in expected if seen[key] != expected[key]]
+    return wrong
+
+
+@case("H280")
+def lists_are_judged_as_on_a_disk(cluster, a, b):
+    """On the node that has set them, which knew each inode without its list, and on another."""
+    disk = local_disk(cluster)
+    make_listed_trees([a / "tree", disk / "tree"], 12)
+    return verdict([it for top in (a, b) for it in differences(top / "tree", disk / "tree", True)][:10], [])
+
+
+@case("H2322")
+def lists_in_sealed_trees_and_snapshots_are_judged_as_on_a_disk(cluster, a, b):
+    disk = local_disk(cluster)
+    make_listed_trees([a / "tree", disk / "tree"], 6)
+    cluster.run("snapshot", "create", "before").check_returncode()
+    cluster.run("seal", "/tree").check_returncode()
+    own, past = mount_with(cluster, "own", "sealed,root=/tree"), mount_with(cluster, "past", "snapshot=before")
+    trees = [b / "tree", own, b / ".snap/before/tree", past / "tree"]
+    return verdict([it for tree in trees for it in differences(tree, disk / "tree", False)][:10], [])
+
+
+def overlay(cluster, lower, name, writable_on=None):
+    (point := cluster.folder / name).mkdir()
+    (empty := cluster.folder / f"{name}-empty").mkdir()
+    options = f"lowerdir={lower}:{empty}"
+    if writable_on:
+        for part in ("upper", "work"):
+            (writable_on / name / part).mkdir(parents=True)
+            options += f",{part}dir={writable_on / name / part}"
+    subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", point], check=True)
+    cluster.undo.append(["umount", "-l", point])
+    return point
+
+
+@case("H280")
+def lists_under_an_overlay_are_judged_as_on_a_disk(cluster, a, b):
+    """The overlay asks in root's name, whoever uses it. One is read-only, and one copies up to a local disk."""
+    disk = local_disk(cluster)
+    make_listed_trees([a / "tree", disk / "tree"], 8)
+    wrong = []
+    for kind, upper in (("read-only", None), ("writable", disk)):
+        ours, disks = (overlay(cluster, top / "tree", f"{kind}-{top.name}", upper) for top in (b, disk))
+        wrong += differences(ours, disks, upper is not None)
+    return verdict(wrong[:10], [])
+
+
+@case("H280")
+def an_overlay_keeps_no_wide_mode_once_the_list_has_gone(cluster, a, b):
+    """It copies the kernel's mode once. A stranger had no right with the list, and has none without it."""
+    (a / "tree").mkdir()
+    (a / "tree/file").touch(0o600)
+    setfacl("-m", f"u:{FRIEND}:r", a / "tree/file")
+    file = overlay(cluster, b / "tree", "overlay") / "file"
+
+    def reads(user):
+        return as_one_of_them(user, lambda: outcome(opens, file, os.O_RDONLY))
+
+    before = [reads("friend"), reads("stranger")]
+    setfacl("-b", a / "tree/file")
+    return verdict([*before, reads("friend"), reads("stranger")], [None, "EACCES", "EACCES", "EACCES"])
+
+
+@case("H280")
+def a_list_does_not_make_a_sticky_directory_public(cluster, a, b):
+    """Linux follows nobody else's link in a sticky directory that all may write to. A project's is not such a one."""
+    (a / "project").mkdir()
+    os.chown(a / "project", OWNER, GROUP)
+    (a / "project").chmod(0o1770)
+    setfacl("-m", f"u:{FRIEND}:rwx", a / "project")
+    as_one_of_them("member", lambda: (a / "project/link").symlink_to("/bin/true"))
+    link = b / "project/link"
+    seen = as_one_of_them("friend", lambda: [outcome(opens, link, os.O_RDONLY), outcome(link.unlink), oct(link.parent.stat().st_mode)])
+    return verdict(seen, [None, "EPERM", oct(stat.S_IFDIR | 0o1770)])
+
+
+@case("H280")
+def a_new_list_counts_at_once_beside_stats(cluster, a, b):
+    """Each `stat` makes the kernel drop the answers that are on their way. It must still take the wider mode in, though the
+    friend's walks begin at the directory, and so have no look-up."""
+    (a / "dir/inner").mkdir(parents=True)
+    (a / "dir").chmod(0o700)
+    start = os.open(b / "dir", os.O_PATH)
+    ours, theirs = multiprocessing.Pipe()
+
+    def look():
+        while True:
+            assert os.fstat(start).st_mode & 7 == 0
+
+    def friend():
+        become(FRIEND)
+        while theirs.recv():
+            theirs.send(os.access("inner", os.F_OK, dir_fd=start))
+
+    processes = [multiprocessing.Process(target=work, daemon=True) for work in (look, look, friend)]
+    for process in processes:
+        process.start()
+    wrong = []
+    for turn in range(60):
+        is_let_in = turn % 2 == 0
+        setfacl(*(["-m", f"u:{FRIEND}:rx"] if is_let_in else ["-b"]), a / "dir")
+        ours.send(True)
+        if ours.recv() != is_let_in:
+            wrong.append(turn)
+    saw_true_modes = all(process.is_alive() for process in processes)
+    for process in processes:
+        process.kill()
+    return verdict([wrong, saw_true_modes], [[], True])
+
+
+@case("H280")
+def the_kernel_is_told_of_lists_only_if_it_would_hide_them_otherwise(cluster, a, b):
+    """So the mount's probe of the kernel must agree with what a mount that does not tell it shows."""
+    (a / "dir/inner").mkdir(parents=True)
+    setfacl("-m", f"u:{FRIEND}:rx", a / "dir")
+    told, untold, default = (mount_with(cluster, it, f"nolend,{it}") for it in ("acl", "noacl", "rw"))
+    hides = as_one_of_them("friend", lambda: outcome(list_from_inside, untold / "dir")) == "ENODATA"
+    trips = as_one_of_them("friend", lambda: [trips_of_a_stat(top, "dir/inner") for top in (told, untold, default)])
+    return trips == [7, 5, 7 if hides else 5], f"the kernel hides lists: {hides}; trips: {trips}"
