@@ -98,7 +98,9 @@ def within(cluster, mount, calls, budgets):
     """
     for _ in range(TURNS_TO_WARM_UP):
         seen = costs(cluster, mount, calls)
-        over = [name for name, (trips, _, looks) in seen.items() if trips != budgets[name][0] or looks > budgets[name][1]]
+        over = [
+            name for name, (trips, _, looks) in seen.items() if trips != budgets[name][0] or looks > budgets[name][1]
+        ]
         if not over:
             break
     return not over, f"trips, trips for lists, and looks: {seen}; over budget: {over}"

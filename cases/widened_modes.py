@@ -217,7 +217,9 @@ def a_list_does_not_make_a_sticky_directory_public(cluster, a, b):
     setfacl("-m", f"u:{FRIEND}:rwx", a / "project")
     as_one_of_them("member", lambda: (a / "project/link").symlink_to("/bin/true"))
     link = b / "project/link"
-    seen = as_one_of_them("friend", lambda: [outcome(opens, link, os.O_RDONLY), outcome(link.unlink), oct(link.parent.stat().st_mode)])
+    seen = as_one_of_them(
+        "friend", lambda: [outcome(opens, link, os.O_RDONLY), outcome(link.unlink), oct(link.parent.stat().st_mode)]
+    )
     return verdict(seen, [None, "EPERM", oct(stat.S_IFDIR | 0o1770)])
 
 
