@@ -20,6 +20,10 @@ for cells in (line.split("|") for line in done.stdout.splitlines()):
     print("|".join(cells))
 sys.exit(done.returncode)
 """
+# Slurm 24.11 goes on showing why a node was drained after it has been resumed.
+NEWER_SINFO = """#!/bin/sh
+{sinfo} "$@" | sed 's/^none$/an old reason/'
+"""
 
 
 class Site:
@@ -47,14 +51,17 @@ class Site:
             lines.append(f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={port} Weight={port}")
         (folder / "conf").write_text("\n".join([*lines, *settings, "PartitionName=all Nodes=ALL Default=YES", ""]))
         os.environ["SLURM_CONF"] = str(folder / "conf")
+        if int(slurm("slurmctld", "-V").split()[-1].split(".")[0]) >= 23:
+            (folder / "cgroup.conf").write_text("CgroupPlugin=disabled\n")
         for command in (["slurmctld"], ["slurmd", "-N", "healthy"], ["slurmd", "-N", "broken"]):
             subprocess.run(command, check=True)
         assert until(lambda: slurm("sinfo", "-h", "-o", "%t") == "idle", PATIENCE), self.logs()
 
-    def print_exit_codes_as_newer_releases_do(self):
+    def print_as_newer_releases_do(self):
         (self.folder / "bin").mkdir()
-        (self.folder / "bin/squeue").write_text(NEWER_SQUEUE.format(squeue=shutil.which("squeue")))
-        (self.folder / "bin/squeue").chmod(0o755)
+        for name, script in (("squeue", NEWER_SQUEUE), ("sinfo", NEWER_SINFO)):
+            (self.folder / "bin" / name).write_text(script.format(**{name: shutil.which(name)}))
+            (self.folder / "bin" / name).chmod(0o755)
 
     def logs(self):
         return "".join(path.read_text()[-1000:] for path in self.folder.glob("*.log"))
@@ -79,7 +86,9 @@ class Site:
         return {job: "requeued" if count != "0" else state for job, state, count in rows}
 
     def state(self):
-        return slurm("sinfo", "-h", "-n", "broken", "-o", "%E")
+        """Why the broken node takes no jobs. Newer releases keep the last reason of one that does."""
+        state, reason = slurm("sinfo", "-h", "-n", "broken", "-o", "%T|%E").split("|")
+        return reason if state.startswith(("drain", "down", "fail")) else "none"
 
 
 @case("A1300")
@@ -144,10 +153,21 @@ def is_held(site, job):
     return state == "PENDING 0" and site.state() == "none", f"its state and priority are {state}; {site.logs()[-300:]}"
 
 
+@case("A2375")
+def a_node_that_has_been_resumed_is_drained_under_a_newer_slurm(cluster, a, _):
+    site = Site(cluster, a)
+    site.print_as_newer_releases_do()
+    for words in (["State=DRAIN", "Reason=an old reason"], ["State=RESUME"]):
+        slurm("scontrol", "update", "NodeName=broken", *words)
+    site.submit("-w", "broken"), site.kill_mount(), (site.folder / "fail").touch()
+    is_drained = until(lambda: site.state().startswith("rankfs stopped"), 30)
+    return is_drained, f"it is drained for {site.state()}"
+
+
 @case("A2360")
 def a_finished_job_is_run_again_under_a_newer_slurm(cluster, a, _):
     site = Site(cluster, a, settings=records_in(cluster))
-    site.print_exit_codes_as_newer_releases_do()
+    site.print_as_newer_releases_do()
     job = site.submit("-w", "broken", script="trap 'exit 0' EXIT")
     site.kill_mount(), (site.folder / "fail").touch()
     jobs = site.jobs()
@@ -157,7 +177,7 @@ def a_finished_job_is_run_again_under_a_newer_slurm(cluster, a, _):
 @case("A2360")
 def a_cancelled_job_stays_cancelled_under_a_newer_slurm(cluster, a, _):
     site = Site(cluster, a)
-    site.print_exit_codes_as_newer_releases_do()
+    site.print_as_newer_releases_do()
     job = site.submit("-w", "broken")
     site.kill_mount(), slurm("scancel", job)
     jobs = site.jobs()

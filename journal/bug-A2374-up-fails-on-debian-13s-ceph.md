@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** Ceph's programs are started in `/`.
 
-**Test.** By hand, since it needs that Ceph.
+**Test.** By hand, since it needs that Ceph. With 18.2.7 the release is refused, and this build mounts.
