@@ -124,6 +124,15 @@ def two_restores_are_undone_in_turn_and_a_third_still_works(cluster, *_):
 
 
 @case("A2366")
+def a_backup_after_an_undone_restore_is_its_folders_latest(cluster, *_):
+    restore_after_later_work(cluster)
+    script = """rankfs up; rankfs backup backups; rankfs down; rankfs restore --undo --yes
+        rankfs up; rankfs backup backups; rankfs down; rankfs restore backups --yes; rankfs up; rankfs check"""
+    shell(cluster, script)
+    return (seen := shell(cluster, "rankfs fs ls /far").split()) == ["late"], f"the latest backup had {seen}"
+
+
+@case("A2366")
 def a_restore_that_cannot_keep_the_later_work_needs_yes(cluster, *_):
     shell(cluster, LATER_WORK + "umount a b; rankfs down")
     (damaged := objects(cluster, "rank.1.manifest")[0]).write_bytes(b"rot")

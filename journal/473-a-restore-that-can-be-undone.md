@@ -18,6 +18,7 @@ Only the last was built. The contents need no copy, since `restored` already kee
 - **A copy must not be older than its file system.** A restore may be killed after copying, and the old cluster be started again. So a copy of the present generation is refused. Guards are compared before the index is written, in case a daemon ran meanwhile.
 - **Seals.** The restore has sealed the backup's blocks against older generations. Its claim is marked abandoned, which lets the old one free them, as after an interrupted restore.
 - **Whoever remembers the restored map** would take the old one for stale, and a monitor would put the newer one back. So versions leap ahead while epochs stay. Mounts then stop, as after any restore.
+- **A folder's latest backup** was the one with the highest id, which would have stayed one from between the restore and its undoing. The first version missed that. Backups are now ordered by the map's leaps first.
 - **Revocations** since the restore are carried over.
 
 ## Cost

@@ -77,17 +77,18 @@ pub fn is_part_of_the_map(object: &str) -> bool {
     [MAP_OBJECT, second_copy::OBJECT].contains(&object) || object.starts_with(second_copy::SEQUELS)
 }
 
+/// Far more than a record's version runs ahead of its map's, and far less than a generation has.
+pub const LEAP_OF_AN_UNDOING: u64 = 1 << 32;
+
 /// For the map from before a restore, once that has been undone. Whoever remembers a map of that restore, whose last known
 /// version is `since`, must take this one for newer, and so learn that its generation has gone. A damaged one stays as it is.
 pub async fn raise_map(store: &SharedStore, since: u64, revoked: BTreeSet<String>) -> Result<(), String> {
-    /// Far more than a record's version runs ahead of its map's, and far less than a generation has.
-    const LEAP: u64 = 1 << 32;
     let (bytes, Guard { epoch, position }) = match store.load(MAP_OBJECT).await {
         Err(StoreError::Missing) => return Ok(()),
         loaded => loaded.map_err(|error| format!("cannot read the rank map: {error}"))?,
     };
     let Ok(mut record) = Record::decode(&bytes) else { return Ok(()) };
-    record.version = since.max(record.version) + LEAP;
+    record.version = since.max(record.version) + LEAP_OF_AN_UNDOING;
     let map = Arc::make_mut(&mut record.map);
     map.version = record.version;
     map.revoked.extend(revoked);

@@ -21,6 +21,7 @@ use futures::{
     future::{BoxFuture, ready},
 };
 use itertools::Itertools;
+use rankfs_monitor::backup::LEAP_OF_AN_UNDOING;
 use rankfs_proto::snapshot::BACKUP_PREFIX;
 use rankfs_store::{Guard, Pending, Space, Store, StoreError};
 use rustix::{
@@ -91,7 +92,9 @@ impl Folder {
         let is_index = |name: &String| name == INDEX || name.starts_with(&index_of(BACKUP_PREFIX));
         let files = names_in(&self.path)?.into_iter().filter(is_index);
         let mut backups: Vec<_> = files.map(|file| self.read_index(file, cluster)).try_collect()?;
-        backups.sort_by_key(|backup| backup.index.snapshot.id);
+        // Snapshots' ids go back when a restore is undone, and only the map's version leaps ahead.
+        backups
+            .sort_by_key(|Backup { index, .. }| (index.map.version / LEAP_OF_AN_UNDOING, index.snapshot.id));
         Ok(backups)
     }
 

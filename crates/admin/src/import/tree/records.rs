@@ -180,3 +180,17 @@ impl Records {
         }
     }
 }
+
+#[test]
+fn a_record_and_its_digests_stay_as_they_have_been_stored() {
+    let core = Core { uid: 7, gid: 8, size: 9, ..Core::new(Kind::File, 0o640) };
+    let xattrs = Xattrs::from([(rankfs_proto::Name::new("user.a"), Bytes::from("b"))]);
+    let look = Look::of(&core, &xattrs, Timestamp { seconds: 10, nanos: 11 });
+    let arrivals =
+        Arrivals::from([(digest_of(b"name"), Arrival { look, state: State([1; 8]), is_contested: true })]);
+    let hex = |stored: Stored| {
+        String::from_iter(postcard::to_stdvec(&stored).unwrap().iter().map(|it| format!("{it:02x}")))
+    };
+    assert_eq!(hex(Stored::Inline(arrivals)), "0001d5774ac2cd4e350cfa92d80cba33d520010101010101010101");
+    assert_eq!(hex(Stored::InThePool { hash: 5, parts: 2 }), "010502");
+}
