@@ -8,7 +8,8 @@ use rankfs_proto::{
 };
 
 use super::{
-    Known, Stack, SystemCall, Unknown, field, id_map, membership, read, rights_wanted_by, stack_of_checker,
+    Known, Stack, SystemCall, Unknown, field, id_map, intents::rights_wanted_by, membership, read,
+    stacks::stack_of_checker,
 };
 
 /// The kernel's functions for calls that it answers after a check with no further request.

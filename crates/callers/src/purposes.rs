@@ -75,7 +75,7 @@ impl Purpose {
     /// The same, and that it is not in `access` or `chdir`.
     pub fn surely_asks_about_no_rights(pid: u32) -> bool {
         SystemCall::at_first_look(pid)
-            .is_ok_and(|call| only_passes(call.number) && super::rights_wanted_by(call).is_none())
+            .is_ok_and(|call| only_passes(call.number) && super::intents::rights_wanted_by(call).is_none())
     }
 }
 

@@ -1,0 +1,187 @@
+//! Whether a thread runs, sleeps or is dying.
+
+use std::{fs, os::unix::fs::FileExt, str::FromStr, time::Duration};
+
+use tokio::sync::Semaphore;
+
+use super::{Known, Unknown, field, path, read, read_aside};
+
+/// Fields of `/proc/PID/stat`, counted from the one after the name.
+const FLAGS: usize = 6;
+const EXIT_CODE: usize = 49;
+const LAST_CORE: usize = 36;
+/// Among those flags.
+const PF_IO_WORKER: u32 = 0x10;
+const PF_DUMPCORE: u32 = 0x200;
+const PF_KTHREAD: u32 = 0x20_0000;
+
+/// Its line of `stat`, by one `read`. Gives the length.
+pub fn read_stat(pid: u32, into: &mut [u8]) -> Option<usize> {
+    read_once(pid, "stat", into)
+}
+
+pub fn is_surely_childless(process: u32, thread: u32) -> bool {
+    read_once(process, &format!("task/{thread}/children"), &mut [0]) == Some(0)
+}
+
+fn read_once(pid: u32, file: &str, into: &mut [u8]) -> Option<usize> {
+    fs::File::open(path(pid, file)).ok()?.read_at(into, 0).ok()
+}
+
+/// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
+pub fn is_exiting(pid: u32) -> Known<bool> {
+    Ok(!runs_a_program(pid)?)
+}
+
+/// Any user may see this, and the two below. They block while its process is in `execve`.
+pub fn is_a_ring_worker(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_IO_WORKER)
+}
+
+pub fn dumps_core(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_DUMPCORE)
+}
+
+/// Whether its writes are the kernel's own, as for a loop device or a core dump.
+pub fn writes_for_the_kernel(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_DUMPCORE | PF_KTHREAD)
+}
+
+fn has_any_flag(pid: u32, wanted: u32) -> Known<bool> {
+    let flags: u32 = stat_field(&read(pid, &format!("task/{pid}/stat"))?, FLAGS).ok_or(Unknown::Hidden)?;
+    Ok(flags & wanted != 0)
+}
+
+/// False for one of the kernel's own threads, such as an NFS server's.
+pub fn runs_a_program(pid: u32) -> Known<bool> {
+    Ok(has_memory(&read(pid, "status")?))
+}
+
+fn has_memory(status: &str) -> bool {
+    !field(status, "VmSize:").is_empty()
+}
+
+/// Whether a signal is about to end the thread, or is ending its process. Such a thread repeats no call.
+/// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
+/// Thousands of threads may be waiting, so the others take `turns`, on threads that serve no requests.
+pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> Known<bool> {
+    let status = if was_dying {
+        read(pid, "status")
+    } else {
+        let _turn = turns.acquire().await;
+        read_aside(pid, "status").await
+    }?;
+    // A thread gives up its memory before it closes its files.
+    let may_be_exiting = !status.is_empty() && !has_memory(&status);
+    let is_fatal = |pending| has_fatal_signal(&status, pending);
+    // When a program exits, Linux ends its other threads with a SIGKILL of their own, and the last one closes its
+    // files. So what happened to that thread says nothing of whether the job was killed.
+    Ok(is_fatal("ShdPnd:")
+        || if may_be_exiting {
+            exits_by_signal(&read_aside(pid, "stat").await?)
+        } else {
+            is_fatal("SigPnd:")
+        })
+}
+
+/// `pending` names the field: the process's signals, or the thread's own.
+fn has_fatal_signal(status: &str, pending: &str) -> bool {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+    let harmless: u64 = harmless.iter().map(|signal| 1 << (signal - 1)).sum();
+    let set = |name| u64::from_str_radix(field(status, name), 16).unwrap_or(0);
+    // A debugger hears of each signal first, and may let the thread go on without it.
+    let harmless =
+        if matches!(field(status, "TracerPid:"), "" | "0") { harmless } else { !(1 << (libc::SIGKILL - 1)) };
+    set(pending) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
+}
+
+/// A killed process closes its files after it has taken its signal. One that caught the signal says so by the custom
+/// of shells, with a status of 128 more than the signal's number. Nothing else could end its wait, because Linux
+/// discards a SIGKILL for a process that is exiting.
+fn exits_by_signal(stat: &str) -> bool {
+    let code = stat_field(stat, EXIT_CODE).unwrap_or(0);
+    libc::WIFSIGNALED(code) || (129..=128 + libc::SIGSYS).contains(&libc::WEXITSTATUS(code))
+}
+
+/// Whether the thread is surely exiting, with a status that is not 0.
+pub async fn exits_in_failure(pid: u32) -> bool {
+    let fails = |stat: String| stat_field(&stat, EXIT_CODE).is_some_and(|code: i32| code != 0);
+    is_exiting(pid) == Ok(true) && read_aside(pid, "stat").await.is_ok_and(fails)
+}
+
+/// The core on which the thread last ran. This blocks while its process is in `execve`.
+pub fn last_core(pid: u32) -> Option<usize> {
+    // The process's own `stat` would add up the times of all its threads.
+    stat_field(&read(pid, &format!("task/{pid}/stat")).ok()?, LAST_CORE)
+}
+
+/// Whether the process has ended, though some of its other threads may be left.
+pub fn has_lost_its_first_thread(pid: u32) -> Known<bool> {
+    Ok(field(&read(pid, "status")?, "State:").starts_with('Z'))
+}
+
+/// Whether the thread has a core, or wants one.
+pub fn is_runnable(pid: u32) -> Known<bool> {
+    Ok(field(&read(pid, "status")?, "State:").starts_with('R'))
+}
+
+pub enum Activity {
+    /// It has a core, or wants one. `ran` is zero on a kernel that does not count it.
+    Runnable { sleeps: u64, ran: Duration },
+    /// It sleeps where no ordinary signal wakes it, as for a page.
+    Blocked,
+    /// It sleeps otherwise, is stopped, or has gone.
+    Idle,
+}
+
+impl Activity {
+    /// It never blocks.
+    pub fn of(pid: u32) -> Known<Activity> {
+        let status = read(pid, "status")?;
+        Ok(match field(&status, "State:").chars().next() {
+            Some('R') => {
+                let nanoseconds =
+                    read(pid, "schedstat")?.split_whitespace().next().and_then(|it| it.parse().ok());
+                let sleeps = field(&status, "voluntary_ctxt_switches:").parse().unwrap_or(0);
+                Activity::Runnable { sleeps, ran: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
+            }
+            Some('D') => Activity::Blocked,
+            _ => Activity::Idle,
+        })
+    }
+}
+
+/// The processor time that the thread has had, in hundredths of a second.
+pub fn ticks_used(pid: u32) -> Known<u64> {
+    let stat = read(pid, &format!("task/{pid}/stat"))?;
+    Ok([11, 12].into_iter().filter_map(|index| stat_field::<u64>(&stat, index)).sum())
+}
+
+fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
+    stat.rsplit(')').next()?.split_whitespace().nth(index)?.parse().ok()
+}
+
+#[test]
+fn only_a_signal_that_will_kill_counts() {
+    let fatal = |pending: i32, caught: i32| {
+        let status = format!("ShdPnd:\t{:x}\nSigCgt:\t{:x}\n", 1 << (pending - 1), 1 << (caught - 1));
+        has_fatal_signal(&status, "ShdPnd:")
+    };
+    assert!(fatal(libc::SIGTERM, libc::SIGINT));
+    assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
+    assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
+    let traced = |pending: i32| {
+        has_fatal_signal(&format!("TracerPid:\t7\nShdPnd:\t{:x}\n", 1 << (pending - 1)), "ShdPnd:")
+    };
+    assert!(traced(libc::SIGKILL) && !traced(libc::SIGINT));
+}
+
+#[test]
+fn only_the_status_of_the_process_says_that_an_exiting_thread_was_killed() {
+    // The flags have PF_SIGNALED, as those of a program's other threads do however it ends.
+    let stat = |code: i32| format!("7 (a) b) S 1 1 1 0 -1 1028 {}{code}\n", "0 ".repeat(42));
+    let killed =
+        [0, 1 << 8, libc::SIGKILL, libc::SIGSEGV | 0x80, 143 << 8].map(|code| exits_by_signal(&stat(code)));
+    assert_eq!(killed, [false, false, true, true, true]);
+}
