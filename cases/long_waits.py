@@ -1,6 +1,7 @@
 """Long waits say what they were for, and a program that has ended causes none."""
 
 import fcntl
+import json
 import os
 import signal
 import subprocess
@@ -8,7 +9,7 @@ import sys
 import threading
 import time
 
-from rig import case, fails
+from rig import MIB, case, fails
 
 LOCK_AND_EXIT = """
 import ctypes, fcntl, os, sys
@@ -65,3 +66,20 @@ def a_slow_call_is_explained_in_its_mounts_log(cluster, a, _):
             os.kill(pid, signal.SIGCONT)
     job.join()
     return appears(" s at rank 1; at ", log), log.read_text()[-300:]
+
+
+@case("G2341")
+def top_shows_a_job_that_only_streams(cluster, a, b):
+    (a / "reads").write_bytes(os.urandom(8 * MIB))
+    loop = "import os, sys; file = os.open(sys.argv[1], os.O_DIRECT)\nwhile True: os.pread(file, 8 << 20, 0)"
+    job = subprocess.Popen([sys.executable, "-c", loop, b / "reads"], env={"SLURM_JOB_ID": "101"})
+    try:
+        for _ in range(20):
+            busiest = json.loads(cluster.run("top", "--by", "job", "--json").stdout)["busiest"]
+            ours = [it for it in busiest if it["job"] == "101"]
+            if ours and ours[0].get("read_bytes_per_s", 0) >= MIB and ours[0]["calls_waiting"] > 0:
+                return ours[0]["written_bytes_per_s"] == 0, str(ours)
+        return False, str(busiest)
+    finally:
+        job.kill()
+        job.wait()

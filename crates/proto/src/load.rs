@@ -98,11 +98,16 @@ pub struct LoadReport {
     pub tallies: Vec<(u32, Option<Tag>, Tally)>,
 }
 
-/// What one user's job has sent.
+/// What one user's job has sent, moved and waited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub queries: u32,
     pub changes: u32,
+    /// Of files' contents. What a kernel answers from its own cache is not seen.
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// By the calls that have ended, added up.
+    pub waited_micros: u64,
     /// It would have sent more, but for a limit.
     pub was_held_back: bool,
 }
@@ -111,6 +116,25 @@ impl Tally {
     pub fn requests(self) -> u32 {
         self.queries.saturating_add(self.changes)
     }
+
+    pub fn weight(self) -> u64 {
+        weight(self.requests().into(), self.read_bytes.saturating_add(self.written_bytes))
+    }
+
+    pub fn add(&mut self, other: Tally) {
+        self.queries += other.queries;
+        self.changes += other.changes;
+        self.read_bytes += other.read_bytes;
+        self.written_bytes += other.written_bytes;
+        self.waited_micros += other.waited_micros;
+        self.was_held_back |= other.was_held_back;
+    }
+}
+
+/// What the busiest are chosen and sorted by. A job that streams sends hardly any requests.
+pub fn weight(requests: u64, bytes: u64) -> u64 {
+    const BYTES_LIKE_A_REQUEST: u64 = 64 << 10;
+    requests.saturating_add(bytes / BYTES_LIKE_A_REQUEST)
 }
 
 /// One client's part of a limit.
@@ -139,6 +163,19 @@ pub struct Load {
     pub name: Option<Tag>,
     pub queries_per_s: u64,
     pub changes_per_s: u64,
+    pub read_bytes_per_s: u64,
+    pub written_bytes_per_s: u64,
+    /// A thousand for each call that is waiting, on average.
+    pub waited_ms_per_s: u64,
     /// The lowest that covers all of it.
     pub limit: Option<u32>,
+}
+
+impl Load {
+    pub fn weight(&self) -> u64 {
+        weight(
+            self.queries_per_s.saturating_add(self.changes_per_s),
+            self.read_bytes_per_s.saturating_add(self.written_bytes_per_s),
+        )
+    }
 }

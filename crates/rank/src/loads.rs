@@ -7,7 +7,9 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Instant,
     hash::HashMap,
-    load::{Allowance, Busiest, Load, LoadReport, REPORT_EVERY, REPORT_TRICKLE_EVERY, RateLimits, Tag},
+    load::{
+        Allowance, Busiest, Load, LoadReport, REPORT_EVERY, REPORT_TRICKLE_EVERY, RateLimits, Tag, weight,
+    },
 };
 
 /// Of each kind. It bounds the beacon and the metrics.
@@ -28,8 +30,8 @@ pub struct Loads {
 
 /// As in a [`Load`].
 type Who = (Option<u32>, Option<Tag>);
-/// Of queries and of changes.
-type Rates = [u64; 2];
+/// Of queries, changes, bytes read, bytes written, and microseconds waited.
+type Rates = [u64; 5];
 
 /// A session's last report.
 struct Reported {
@@ -63,11 +65,18 @@ impl Loads {
     /// Says whether the client needs to hear its allowances.
     pub fn hear(&mut self, now: Instant, session: SessionNo, label: &str, report: LoadReport) -> bool {
         let span = report.span.clamp(REPORT_EVERY, 2 * REPORT_TRICKLE_EVERY);
-        let rate = |count: u32| u64::from(count) * SCALE * 1000 / span.as_millis() as u64;
+        let rate = |count: u64| count.saturating_mul(SCALE * 1000) / span.as_millis() as u64;
         let flows = report.tallies.into_iter().map(|(uid, job, tally)| Flow {
             uid,
             job,
-            rates: [tally.queries, tally.changes].map(rate),
+            rates: [
+                tally.queries.into(),
+                tally.changes.into(),
+                tally.read_bytes,
+                tally.written_bytes,
+                tally.waited_micros,
+            ]
+            .map(rate),
             was_held_back: tally.was_held_back,
         });
         let host = label.split(',').next().unwrap_or_default();
@@ -98,7 +107,11 @@ impl Loads {
         for flow in self.reports.values().take_while(|_| !limits.is_empty()).flat_map(|report| &report.flows)
         {
             for place in subjects.iter().positions(|subject| subject.covers(flow.uid, flow.job.as_ref())) {
-                demands[place].push(if flow.was_held_back { u64::MAX } else { flow.rates.iter().sum() });
+                demands[place].push(if flow.was_held_back {
+                    u64::MAX
+                } else {
+                    flow.rates[0] + flow.rates[1]
+                });
             }
         }
         let allowances = limits.iter().zip(demands).map(|((subject, &limit), demands)| Allowance {
@@ -119,10 +132,10 @@ impl Reported {
             for (sums, who) in sums.iter_mut().zip(keys) {
                 let mut sum = match sums.entry(who) {
                     Entry::Occupied(sum) => sum,
-                    Entry::Vacant(place) => place.insert_entry([0; 2]),
+                    Entry::Vacant(place) => place.insert_entry(Rates::default()),
                 };
-                sum.insert([0, 1].map(|kind| combine(sum.get()[kind], rates[kind])));
-                if *sum.get() == [0; 2] {
+                sum.insert(std::array::from_fn(|kind| combine(sum.get()[kind], rates[kind])));
+                if *sum.get() == Rates::default() {
                     sum.remove();
                 }
             }
@@ -131,15 +144,19 @@ impl Reported {
 }
 
 fn heaviest(sums: &HashMap<Who, Rates>, limits: &RateLimits) -> Vec<Load> {
-    let heaviest =
-        sums.iter().k_largest_by_key(SHOWN, |(_, [queries, changes])| queries.saturating_add(*changes));
-    let loads = heaviest.map(|((uid, name), [queries, changes])| {
+    let heaviest = sums.iter().k_largest_by_key(SHOWN, |(_, [queries, changes, read, written, _])| {
+        weight(queries.saturating_add(*changes), read.saturating_add(*written))
+    });
+    let loads = heaviest.map(|((uid, name), [queries, changes, read, written, waited])| {
         let covering = limits.iter().filter(|(it, _)| uid.is_some_and(|uid| it.covers(uid, name.as_ref())));
         Load {
             uid: *uid,
             name: name.clone(),
             queries_per_s: queries.div_ceil(SCALE),
             changes_per_s: changes.div_ceil(SCALE),
+            read_bytes_per_s: read / SCALE,
+            written_bytes_per_s: written / SCALE,
+            waited_ms_per_s: waited / SCALE / 1000,
             limit: covering.map(|(_, &limit)| limit).min(),
         }
     });

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::{Client, Inner};
 use crate::{
     contents::{Contents, Done, Op, OpId, OpeningId, Output, Settings, Transfer},
-    machine::{ClientMachine, Out},
+    machine::{ClientMachine, Out, Payer},
 };
 
 /// For all clients' uploads and fetches, which would hold up the sockets with their cryptography.
@@ -19,12 +19,34 @@ static TRANSFERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(Client
 pub(super) struct ContentsShell {
     pub machine: Contents,
     last_op: OpId,
-    /// With when each began.
-    waiters: FxHashMap<OpId, (Instant, oneshot::Sender<Result<Done, Errno>>)>,
+    waiters: FxHashMap<OpId, OpenOp>,
     /// Known from the first opening on, and there are no transfers before that.
     client: Weak<Inner>,
     /// Where the client's sockets are served.
     runtime: tokio::runtime::Handle,
+}
+
+struct OpenOp {
+    began: Instant,
+    finish: oneshot::Sender<Result<Done, Errno>>,
+    /// Whose load it is, on which file, and how many bytes it writes.
+    bill: Option<(Payer, Handle, usize)>,
+}
+
+impl OpenOp {
+    fn end(self, now: Instant, result: Result<Done, Errno>, client: &mut ClientMachine) {
+        if let (Some((payer, file, written)), Ok(done)) = (self.bill, &result) {
+            let read = if let Done::Bytes(parts) = done { parts.length() } else { 0 };
+            client.note_call(
+                now,
+                client.rank_of(file),
+                payer,
+                now - self.began,
+                (read as u64, written as u64),
+            );
+        }
+        _ = self.finish.send(result);
+    }
 }
 
 impl Default for ContentsShell {
@@ -43,7 +65,7 @@ impl Default for ContentsShell {
 impl ContentsShell {
     /// When the oldest open operation began.
     pub fn waiting_since(&self) -> Option<Instant> {
-        self.waiters.values().map(|&(began, _)| began).min()
+        self.waiters.values().map(|op| op.began).min()
     }
 
     pub fn poll(&mut self, now: Now, client: &mut ClientMachine, out: &mut Out) -> Instant {
@@ -51,8 +73,8 @@ impl ContentsShell {
         while let Some(output) = self.machine.next_output() {
             match output {
                 Output::Done { op, result } => {
-                    if let Some((_, waiter)) = self.waiters.remove(&op) {
-                        _ = waiter.send(result);
+                    if let Some(op) = self.waiters.remove(&op) {
+                        op.end(now.instant, result, client);
                     }
                 }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
@@ -133,12 +155,21 @@ impl Client {
 
     /// Dropping the future abandons the operation.
     pub(crate) async fn perform(&self, op: Op) -> Result<Done, Errno> {
+        self.perform_for(None, op).await
+    }
+
+    /// The same, as part of the load of a file's opener.
+    pub(crate) async fn perform_for(&self, opener: Option<(&Caller, Handle)>, op: Op) -> Result<Done, Errno> {
+        let bill = opener.map(|(opener, file)| {
+            let (writer, bytes) = op.writes().unwrap_or_default();
+            (Payer::of(writer.unwrap_or(opener)), file, bytes)
+        });
         self.pace(super::pacing::payer_of_op(&op)).await;
         let (finish, finished) = oneshot::channel();
         let id = self.0.driver.with(|shell, now, _| {
             let contents = &mut shell.contents;
             contents.last_op += 1;
-            contents.waiters.insert(contents.last_op, (now.instant, finish));
+            contents.waiters.insert(contents.last_op, OpenOp { began: now.instant, finish, bill });
             contents.machine.submit(now, &mut shell.machine, op, contents.last_op);
             contents.last_op
         });

@@ -72,6 +72,20 @@ pub enum Op {
     CommitAll,
 }
 
+impl Op {
+    /// For a write: whose it is, if that is known, and how many bytes it has.
+    pub fn writes(&self) -> Option<(Option<&Caller>, usize)> {
+        match self {
+            Op::Write { caller, data, .. }
+            | Op::WriteAccepted { caller, data, .. }
+            | Op::WriteBack { caller, data, .. }
+            | Op::Append { caller, data, .. } => Some((Some(caller), data.len())),
+            Op::Rewrite { writer, data, .. } => Some((writer.as_ref(), data.len())),
+            _ => None,
+        }
+    }
+}
+
 /// What a flush does if the file's writes are held, for a full store or a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfHeld {

@@ -29,7 +29,7 @@ impl Parts {
         self.range.clone()
     }
 
-    pub(super) fn length(&self) -> usize {
+    pub(crate) fn length(&self) -> usize {
         (self.range.end - self.range.start) as usize
     }
 

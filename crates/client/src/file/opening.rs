@@ -95,11 +95,7 @@ impl File {
         loop {
             let (offset, wanted) =
                 (offset.saturating_add(done as u64), (length - done).min(CHUNK_BYTES as usize));
-            let part = match self
-                .client()
-                .perform(Op::Read { opening: self.opening, offset, length: wanted })
-                .await?
-            {
+            let part = match self.perform(Op::Read { opening: self.opening, offset, length: wanted }).await? {
                 Done::Bytes(part) => part.into_bytes(),
                 other => unreachable!("a read gave {other:?}"),
             };
@@ -127,8 +123,7 @@ impl File {
         let mut end = None;
         for part in data.chunks(Settings::default().max_write()) {
             let (caller, data) = (self.caller.clone(), Bytes::copy_from_slice(part));
-            if let Done::EndsAt(at) =
-                self.client().perform(Op::Append { opening: self.opening, caller, data }).await?
+            if let Done::EndsAt(at) = self.perform(Op::Append { opening: self.opening, caller, data }).await?
             {
                 end = Some(at);
             }
@@ -297,7 +292,11 @@ impl File {
     }
 
     async fn run(&self, op: Op) -> Result<()> {
-        self.client().perform(op).await.map(drop)
+        self.perform(op).await.map(drop)
+    }
+
+    async fn perform(&self, op: Op) -> Result<Done> {
+        self.client().perform_for(Some((&self.caller, self.inode.handle)), op).await
     }
 
     pub(super) fn client(&self) -> &Client {

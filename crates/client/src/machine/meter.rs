@@ -12,7 +12,7 @@ use std::{
 use itertools::Itertools;
 use rand::Rng;
 use rankfs_proto::{
-    Caller, Instant,
+    Caller, Instant, RankId,
     load::{Allowance, LoadReport, MAX_TALLIES, REPORT_EVERY, REPORT_TRICKLE_EVERY, Tag, Tally},
     session::ToRank,
 };
@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use super::{ClientMachine, env::Env, link::Link};
 
 /// A crowded rank is told at once only of this many requests, so that reports add little to its load.
-const WORTH_A_REPORT: u32 = 32;
+const WORTH_A_REPORT: u64 = 32;
 /// How much of an unused allowance is kept. It makes up for timers that fire late.
 const BURST: Duration = Duration::from_millis(20);
 /// Commits of buffered writes are charged but never wait. They cost their job no more than this.
@@ -39,6 +39,19 @@ pub enum Pause {
     UntilNamed,
     /// Each call of the job that waits already will add `spacing` to what is `left`.
     ForDebt { left: Duration, spacing: Duration, job: Option<Tag> },
+}
+
+/// Whose load a call is.
+#[derive(Clone, Copy)]
+pub struct Payer {
+    uid: u32,
+    thread: u32,
+}
+
+impl Payer {
+    pub fn of(caller: &Caller) -> Payer {
+        Payer { uid: caller.uid, thread: caller.thread.0 }
+    }
 }
 
 /// Which job each thread belongs to.
@@ -122,7 +135,7 @@ impl Meter {
 
     fn count(&mut self, caller: &Caller, env: &mut Env, add: impl FnOnce(&mut Tally)) {
         if env.config.reports_load {
-            add(self.tally(caller, env));
+            add(self.tally(Payer::of(caller), env));
         }
         if !self.buckets.is_empty() {
             let job = env.job_of(caller.thread.0);
@@ -131,7 +144,7 @@ impl Meter {
         }
     }
 
-    fn tally(&mut self, caller: &Caller, env: &mut Env) -> &mut Tally {
+    fn tally(&mut self, Payer { uid, thread }: Payer, env: &mut Env) -> &mut Tally {
         if self.tallies.is_empty() {
             // A job that pauses between its bursts must not look as if it went on at their rate.
             if env.now - self.since > REPORT_EVERY {
@@ -139,8 +152,8 @@ impl Meter {
             }
             env.wake_by(self.since + REPORT_EVERY);
         }
-        self.tallies.entry((caller.uid, caller.thread.0)).or_insert_with(|| {
-            env.ask_for_job(caller.thread.0);
+        self.tallies.entry((uid, thread)).or_insert_with(|| {
+            env.ask_for_job(thread);
             Tally::default()
         })
     }
@@ -149,25 +162,20 @@ impl Meter {
         if self.tallies.is_empty() || !env.is_due(self.since + REPORT_EVERY) {
             return;
         }
-        let is_trickle = self.tallies.values().map(|tally| tally.requests()).sum::<u32>() < WORTH_A_REPORT;
+        let is_trickle = self.tallies.values().map(|tally| tally.weight()).sum::<u64>() < WORTH_A_REPORT;
         let is_thrifty = is_trickle && link.may_rest.is_some();
         if is_thrifty && env.now < self.since + REPORT_TRICKLE_EVERY {
             return env.wake_by(env.now + REPORT_EVERY);
         }
         let mut by_job = BTreeMap::<_, Tally>::new();
         for ((uid, thread), tally) in self.tallies.drain() {
-            let sum = by_job.entry((uid, env.job_of(thread).cloned())).or_default();
-            sum.queries += tally.queries;
-            sum.changes += tally.changes;
-            sum.was_held_back |= tally.was_held_back;
+            by_job.entry((uid, env.job_of(thread).cloned())).or_default().add(tally);
         }
         let span = env.now - mem::replace(&mut self.since, env.now);
         // Less than a request a second is nobody's trouble, and a report would be much of it.
-        let matters = |tally: &Tally| {
-            !is_thrifty || tally.was_held_back || u64::from(tally.requests()) >= span.as_secs()
-        };
+        let matters = |tally: &Tally| !is_thrifty || tally.was_held_back || tally.weight() >= span.as_secs();
         let tallies = by_job.into_iter().filter(|(_, tally)| matters(tally));
-        let busiest = tallies.k_largest_by_key(MAX_TALLIES, |(_, it)| (it.was_held_back, it.requests()));
+        let busiest = tallies.k_largest_by_key(MAX_TALLIES, |(_, it)| (it.was_held_back, it.weight()));
         let tallies = busiest.map(|((uid, job), tally)| (uid, job, tally)).collect_vec();
         if link.is_welcomed() && !tallies.is_empty() {
             link.send(ToRank::Load(LoadReport { span, tallies }), env);
@@ -192,6 +200,24 @@ impl Meter {
 }
 
 impl ClientMachine {
+    /// Adds a finished call to the report for that rank. No limit counts this.
+    pub fn note_call(
+        &mut self,
+        now: Instant,
+        rank: RankId,
+        payer: Payer,
+        took: Duration,
+        (read_bytes, written_bytes): (u64, u64),
+    ) {
+        self.env.now = now;
+        if let Some(session) = self.sessions.get_mut(&rank).filter(|_| self.env.config.reports_load) {
+            // The rest of a longer wait belongs to reports that have gone.
+            let waited_micros = took.min(REPORT_EVERY).as_micros() as u64;
+            let call = Tally { read_bytes, written_bytes, waited_micros, ..Tally::default() };
+            session.meter.tally(payer, &mut self.env).add(call);
+        }
+    }
+
     /// Whether any rank has a limit on anybody.
     pub fn knows_of_limits(&self) -> bool {
         self.env.has_heard_of_limits
@@ -211,7 +237,7 @@ impl ClientMachine {
                 own.map(|bucket| (bucket.paid_at, bucket.allowance.spacing)).max()
             {
                 pause = pause.max(Some(Pause::ForDebt { left: paid_at - now, spacing, job: job.clone() }));
-                meter.tally(caller, &mut self.env).was_held_back = true;
+                meter.tally(Payer::of(caller), &mut self.env).was_held_back = true;
             } else if is_being_named && in_debt().any(|bucket| bucket.last_uid == caller.uid) {
                 // Or a job could get round its limit by starting a process for each call.
                 pause = pause.max(Some(Pause::UntilNamed));

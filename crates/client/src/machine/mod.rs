@@ -83,7 +83,7 @@ pub use cache::Receipt;
 pub use call::*;
 pub use loans::Loan;
 pub use locks::{Inquiry, LockNews};
-pub use meter::Pause;
+pub use meter::{Pause, Payer};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
@@ -681,6 +681,7 @@ impl Machine for ClientMachine {
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();
+        self.charge_waits();
         out.append(&mut self.env.out);
         self.env.wake
     }

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use itertools::Itertools;
 use rankfs_proto::{Instant, RankId, SLOW_LOG};
 
-use super::Call;
+use super::{Call, Payer};
 
 const LOGGED_FROM: Duration = Duration::from_secs(1);
 /// A younger call is not looked at, so that the usual one costs nothing.
@@ -42,6 +42,7 @@ pub(super) struct OpenCall {
     pub began: Instant,
     /// Where it was last sent.
     pub rank: Option<RankId>,
+    pub payer: Option<Payer>,
     first_rank: Option<RankId>,
     kind: &'static str,
     sendings: u32,
@@ -51,14 +52,22 @@ pub(super) struct OpenCall {
 
 impl OpenCall {
     pub fn new(call: &Call, began: Instant) -> OpenCall {
-        let kind = match call {
-            Call::Read { .. } => "read",
-            Call::Change { .. } => "change",
-            Call::Sync { .. } => "sync",
-            Call::Close { .. } => "close",
-            Call::UseProgram { .. } => "lock on a program",
+        let (kind, caller) = match call {
+            Call::Read { caller, .. } => ("read", Some(caller)),
+            Call::Change { caller, .. } => ("change", Some(caller)),
+            Call::Sync { caller, .. } => ("sync", Some(caller)),
+            Call::Close { .. } => ("close", None),
+            Call::UseProgram { .. } => ("lock on a program", None),
         };
-        OpenCall { began, rank: None, first_rank: None, kind, sendings: 0, causes: Vec::new() }
+        OpenCall {
+            began,
+            rank: None,
+            payer: caller.map(Payer::of),
+            first_rank: None,
+            kind,
+            sendings: 0,
+            causes: Vec::new(),
+        }
     }
 
     pub fn sent(&mut self, to: RankId) {

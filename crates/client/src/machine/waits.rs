@@ -11,9 +11,10 @@ use rankfs_proto::{Instant, RankId, control::ClientWait, mark};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Call, ClientMachine, Ticket,
+    Call, ClientMachine, Payer, Ticket,
     slow_calls::{Cause, OpenCall, SlowLog, WATCHED_FROM},
 };
+use crate::contents::FIRST_TICKET;
 
 const REPORT_AFTER: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -25,6 +26,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 pub(super) struct Waits {
     calls: FxHashMap<Ticket, OpenCall>,
     log: SlowLog,
+    /// Calls that have ended since the last poll, and how long each took. One that went to no rank is a sync.
+    uncharged: Vec<(Option<RankId>, Payer, Duration)>,
     /// The latest stretch of time that slow calls have filled, but for short gaps.
     slow_spell: Option<Range<Instant>>,
     outside: Option<(Duration, String)>,
@@ -46,6 +49,9 @@ impl Waits {
         if let Some(call) = self.calls.remove(&ticket) {
             self.note(call.began, now);
             self.log.note_end(&call, now);
+            // A call that is part of a read or a write is charged with that.
+            let payer = call.payer.filter(|_| now > call.began && ticket < FIRST_TICKET);
+            self.uncharged.extend(payer.map(|payer| (call.rank, payer, now - call.began)));
         }
     }
 
@@ -118,6 +124,14 @@ impl ClientMachine {
         }
         if !self.env.waits.calls.is_empty() || self.monitors.has_report() || self.has_stopped() {
             self.env.wake_by(self.env.waits.next_review);
+        }
+    }
+
+    pub(super) fn charge_waits(&mut self) {
+        while let Some((rank, payer, took)) = self.env.waits.uncharged.pop() {
+            if let Some(rank) = rank.or_else(|| self.sessions.keys().next().copied()) {
+                self.note_call(self.env.now, rank, payer, took, (0, 0));
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use rankfs_admin::{
 use rankfs_proto::{
     RankId,
     control::{ClusterStatus, RankCounters, RankInfo},
-    load::{Load, Tag},
+    load::{Load, Tag, weight},
 };
 use serde::Serialize;
 use serde_json::json;
@@ -179,6 +179,10 @@ struct Culprit {
     requests_per_s: u64,
     queries_per_s: u64,
     changes_per_s: u64,
+    read_bytes_per_s: u64,
+    written_bytes_per_s: u64,
+    /// How many of its calls were waiting, on average.
+    calls_waiting: f64,
     /// The one that gets most of it.
     rank: RankId,
     limit: Option<u32>,
@@ -197,9 +201,10 @@ fn busiest(status: &ClusterStatus, by: By) -> Vec<Culprit> {
         loads.iter().for_each(|load| all.entry((load.uid, &load.name)).or_default().push((rank, load)));
     }
     let culprits = all.into_iter().map(|((uid, name), mut loads)| {
-        loads.sort_by_key(|(_, load)| Reverse(load.queries_per_s + load.changes_per_s));
-        let queries_per_s = loads.iter().map(|(_, load)| load.queries_per_s).sum();
-        let changes_per_s = loads.iter().map(|(_, load)| load.changes_per_s).sum();
+        loads.sort_by_key(|(_, load)| Reverse(load.weight()));
+        let sum =
+            |field: fn(&Load) -> u64| loads.iter().map(|(_, load)| field(load)).fold(0, u64::saturating_add);
+        let (queries_per_s, changes_per_s) = (sum(|it| it.queries_per_s), sum(|it| it.changes_per_s));
         Culprit {
             uid,
             user: uid.map(values::user_name),
@@ -208,12 +213,17 @@ fn busiest(status: &ClusterStatus, by: By) -> Vec<Culprit> {
             requests_per_s: queries_per_s + changes_per_s,
             queries_per_s,
             changes_per_s,
+            read_bytes_per_s: sum(|it| it.read_bytes_per_s),
+            written_bytes_per_s: sum(|it| it.written_bytes_per_s),
+            calls_waiting: sum(|it| it.waited_ms_per_s) as f64 / 1000.0,
             rank: loads[0].0,
             limit: loads[0].1.limit,
         }
     });
     let mut culprits: Vec<_> = culprits.collect();
-    culprits.sort_by_key(|it| Reverse(it.requests_per_s));
+    culprits.sort_by_key(|it| {
+        Reverse(weight(it.requests_per_s, it.read_bytes_per_s.saturating_add(it.written_bytes_per_s)))
+    });
     culprits
 }
 
@@ -228,6 +238,9 @@ fn table_of_busiest(culprits: &[Culprit], by: By) -> String {
             who,
             it.queries_per_s.to_string(),
             it.changes_per_s.to_string(),
+            format!("{:.1}", it.read_bytes_per_s as f64 / 1e6),
+            format!("{:.1}", it.written_bytes_per_s as f64 / 1e6),
+            format!("{:.2}", it.calls_waiting),
             it.rank.to_string(),
             or_dash(it.limit),
         ]
@@ -239,6 +252,18 @@ fn table_of_busiest(culprits: &[Culprit], by: By) -> String {
     };
     match culprits {
         [] => "Nobody is sending requests.".into(),
-        _ => table([who, "QUERIES/S", "CHANGES/S", "MOSTLY AT RANK", "LIMIT"], rows),
+        _ => table(
+            [
+                who,
+                "QUERIES/S",
+                "CHANGES/S",
+                "READ MB/S",
+                "WRITTEN MB/S",
+                "WAITING",
+                "MOSTLY AT RANK",
+                "LIMIT",
+            ],
+            rows,
+        ),
     }
 }

@@ -129,24 +129,38 @@ fn of_busiest(
     who: &'static str,
     loads: fn(&Busiest) -> &[Load],
 ) {
-    let mut values = Vec::new();
+    let (mut requests, mut bytes, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
     for info in status.living_ranks() {
         for load in info.status.iter().flat_map(|report| loads(&report.busiest)) {
-            for (kind, rate) in [("queries", load.queries_per_s), ("changes", load.changes_per_s)] {
-                let mut labels = vec![("rank", info.rank.to_string()), ("kind", kind.to_owned())];
+            let labels = |kind: Option<&str>| {
+                let mut labels = vec![("rank", info.rank.to_string())];
+                labels.extend(kind.map(|kind| ("kind", kind.to_owned())));
                 labels.extend(load.uid.map(|uid| ("uid", uid.to_string())));
                 // Prometheus has a label `job` of its own.
-                labels.extend(
-                    load.name
-                        .iter()
-                        .map(|name| (if who == "job" { "job_id" } else { who }, name.to_string())),
-                );
-                values.push((labels, rate as f64));
-            }
+                let name = if who == "job" { "job_id" } else { who };
+                labels.extend(load.name.iter().map(|value| (name, value.to_string())));
+                labels
+            };
+            let of_kind = |(kind, rate): (&str, u64)| (labels(Some(kind)), rate as f64);
+            requests.extend([("queries", load.queries_per_s), ("changes", load.changes_per_s)].map(of_kind));
+            bytes.extend(
+                [("read", load.read_bytes_per_s), ("written", load.written_bytes_per_s)].map(of_kind),
+            );
+            waiting.push((labels(None), load.waited_ms_per_s as f64 / 1e3));
         }
     }
-    let help = format!("The load of each rank's busiest {who}s");
-    gauge(registry, &format!("{who}_requests_per_second"), &help, values);
+    for (name, what, values) in [
+        ("requests_per_second", "load", requests),
+        ("bytes_per_second", "reads and writes of contents", bytes),
+        ("calls_waiting", "mean number of waiting calls", waiting),
+    ] {
+        gauge(
+            registry,
+            &format!("{who}_{name}"),
+            &format!("The {what} of each rank's busiest {who}s"),
+            values,
+        );
+    }
 }
 
 fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
