@@ -74,8 +74,6 @@ pub struct Shared {
     pub rehearsals: Rehearsals,
     pub bound_entries: BoundEntries,
     pub closings: Closings,
-    /// For the grants of locks that renew many files.
-    pub wide_renewals: tokio::sync::Mutex<()>,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
@@ -151,7 +149,6 @@ impl Shared {
             turns: Turns::default(),
             rehearsals: Rehearsals::default(),
             bound_entries: BoundEntries::default(),
-            wide_renewals: tokio::sync::Mutex::default(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),

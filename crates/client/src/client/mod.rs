@@ -14,6 +14,7 @@ mod reply;
 mod seals;
 mod shell;
 mod syncs;
+mod watches;
 
 use std::{
     path::Path,

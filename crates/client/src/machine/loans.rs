@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     ClientMachine, Receipt, SessionId, Step,
-    cache::{Issuer, Table},
+    cache::{Issuer, Table, Watcher},
 };
 
 /// Nothing shows whether a loan is still in use. So a rank's lease is kept alive for only this long after the last new one.
@@ -87,7 +87,7 @@ impl ClientMachine {
             [owner].iter().chain(&self.lenders).find_map(|rank| {
                 let session = self.sessions.get_mut(rank).filter(|session| !session.leaving)?;
                 (session.cache.has_lease(now) && loan.has_part_in(part, &mut session.cache)).then(|| {
-                    session.cache.watch_losses();
+                    session.cache.watch_losses(Watcher::Loans);
                     session.id
                 })
             })
@@ -158,7 +158,7 @@ impl ClientMachine {
                 ended.extend(of_this_rank());
                 return false;
             };
-            let suspects: Vec<_> = match session.cache.take_losses() {
+            let suspects: Vec<_> = match session.cache.take_losses(Watcher::Loans) {
                 _ if Breach::UnrecalledLoans.planted() => Vec::new(),
                 Some(lost) => lost.iter().filter_map(|it| by_resource.get(it)).flatten().copied().collect(),
                 None => of_this_rank().collect(),

@@ -8,6 +8,7 @@
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `loans` | what a mount has lent on from the cache to its kernel |
+//! | `watches` | which of a mount's open files the cache shows to be unchanged |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
@@ -70,6 +71,7 @@ mod unmapped;
 mod usage;
 mod versions;
 mod waits;
+mod watches;
 mod window;
 
 use std::{
@@ -94,6 +96,7 @@ use rankfs_proto::{
     token::OpenToken,
 };
 use rustc_hash::FxHashMap;
+pub use watches::WatchReview;
 
 use self::{
     appeals::Appeals,
@@ -149,6 +152,7 @@ pub struct ClientMachine {
     syncs: Vec<Sync>,
     locks: Locks,
     loans: loans::Loans,
+    watches: watches::Watches,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
     /// How often each file is open for writing.
@@ -187,6 +191,7 @@ impl ClientMachine {
             syncs: Vec::new(),
             locks: Locks::default(),
             loans: loans::Loans::default(),
+            watches: <_>::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
             censuses: Censuses::default(),

@@ -150,7 +150,8 @@ impl Call {
                 if self.moves_atime(flags).await {
                     file.await_first_read();
                 }
-                let open = OpenFile::new(&self, file, flags);
+                let mut open = OpenFile::new(&self, file, flags);
+                open.locking.version = Some(attr.core.version);
                 self.keep_region_to_one_node(&open, || name.to_vec()).await?;
                 Ok((Found::new(dir, name, attr), open))
             }
@@ -188,6 +189,7 @@ impl Call {
         let moves_atime = self.moves_atime(flags).await;
         let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
+        open.locking.version = Some(core.version);
         self.keep_region_to_one_node(&open, || self.mount.kernel.path(id).into_bytes()).await?;
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
     ptr,
     sync::{Arc, OnceLock},
 };
@@ -11,7 +10,7 @@ use parking_lot::RwLock;
 use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Ino, access::Job};
 
-use super::OpenFile;
+use super::{OpenFile, locks::stale_files::StaleFiles};
 use crate::{handles::Handles, keeper::Ledger, serve::Result};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,8 +18,8 @@ pub(super) enum Group {
     File(Ino),
     /// Those that one job has opened to write.
     Writers(Ino, Job),
-    /// One user's openings that a lock's grant must renew, by that user and the file's node id.
-    Renewed(u32, u64),
+    /// Those that a lock's grant must renew, if their file has changed.
+    Renewed(Ino),
     /// Those that can have a mapping that writes, by the file's node id.
     Mappers(u64),
 }
@@ -30,11 +29,18 @@ pub struct OpenFiles {
     /// Within a group an opening is known by its address.
     by_group: RwLock<BTreeMap<(Group, usize), Arc<OpenFile>>>,
     ledger: OnceLock<Arc<Ledger>>,
+    /// Its files come and go under the groups' lock.
+    pub(super) stale: StaleFiles,
 }
 
 impl OpenFiles {
     pub fn new() -> OpenFiles {
-        OpenFiles { by_handle: Handles::new(), by_group: RwLock::default(), ledger: OnceLock::new() }
+        OpenFiles {
+            by_handle: Handles::new(),
+            by_group: RwLock::default(),
+            ledger: OnceLock::new(),
+            stale: StaleFiles::default(),
+        }
     }
 
     /// For the keeper, which drops their pages if the mount dies. Those of a sealed tree stay true.
@@ -44,7 +50,12 @@ impl OpenFiles {
 
     pub fn insert(&self, open: OpenFile) -> FileHandle {
         let open = Arc::new(open);
-        self.by_group.write().extend(first_groups(&open).map(|group| (key(group, &open), open.clone())));
+        let mut by_group = self.by_group.write();
+        by_group.extend(first_groups(&open).map(|group| (key(group, &open), open.clone())));
+        if open.is_renewed_by_locks() {
+            self.stale.note_open(open.file.handle(), open.locking.version);
+        }
+        drop(by_group);
         let (id, ledger) = (open.id, self.ledger.get().filter(|_| !open.is_sealed));
         let handle = self.by_handle.insert(open);
         ledger.inspect(|ledger| ledger.note_open(handle.0, id.0));
@@ -60,6 +71,11 @@ impl OpenFiles {
         self.ledger.get().inspect(|ledger| ledger.note_closed(handle.0));
         let mut by_group = self.by_group.write();
         first_groups(&open).for_each(|group| _ = by_group.remove(&key(group, &open)));
+        let file = open.file.handle().ino;
+        let mut others = by_group.range((Group::Renewed(file), 0)..=(Group::Renewed(file), usize::MAX));
+        if open.is_renewed_by_locks() && others.next().is_none() {
+            self.stale.note_last_close(file);
+        }
         Ok(open)
     }
 
@@ -67,24 +83,8 @@ impl OpenFiles {
         self.by_group.read().range((group, 0)..=(group, usize::MAX)).map(|(_, open)| open.clone()).collect()
     }
 
-    /// One opening from each of these groups.
-    pub(super) fn one_of_each(&self, groups: RangeInclusive<Group>) -> Vec<Arc<OpenFile>> {
-        let (by_group, mut found) = (self.by_group.read(), Vec::new());
-        let (mut from, to) = ((*groups.start(), 0), (*groups.end(), usize::MAX));
-        while let Some((&(group, _), open)) = by_group.range(from..to).next() {
-            found.push(open.clone());
-            from = (group, usize::MAX);
-        }
-        found
-    }
-
-    pub(super) fn users_with_renewed_files(&self) -> Vec<u32> {
-        let by_group = self.by_group.read();
-        let first_from = |uid| match by_group.range((Group::Renewed(uid, 0), 0)..).next() {
-            Some((&(Group::Renewed(uid, _), _), _)) => Some(uid),
-            _ => None,
-        };
-        std::iter::successors(first_from(0), |uid| first_from(uid.checked_add(1)?)).collect()
+    pub(super) fn any_in(&self, group: Group) -> Option<Arc<OpenFile>> {
+        self.by_group.read().range((group, 0)..=(group, usize::MAX)).next().map(|(_, open)| open.clone())
     }
 
     /// The open files, apart from those of sealed trees.
@@ -103,7 +103,7 @@ fn first_groups(open: &OpenFile) -> impl Iterator<Item = Group> {
     let groups = [
         Some(Group::File(file.handle().ino)),
         file.opener().job().filter(|_| locking.is_writable).map(|job| Group::Writers(file.handle().ino, job)),
-        open.is_renewed_by_locks().then_some(Group::Renewed(locking.opener_uid, id.0)),
+        open.is_renewed_by_locks().then_some(Group::Renewed(file.handle().ino)),
         open.may_store().then_some(Group::Mappers(id.0)),
     ];
     groups.into_iter().flatten()

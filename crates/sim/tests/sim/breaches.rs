@@ -585,3 +585,10 @@ fn a_programs_locks() {
         is_noticed_by_script(breach, programs::random_starts_and_writes_keep_the_promises);
     }
 }
+
+#[test]
+fn a_watch_rests_on_revokes_and_the_lease() {
+    for breach in [Breach::EndlessCacheLease, Breach::NoRevoke] {
+        is_noticed_by_script(breach, crate::watches::no_change_escapes_a_review);
+    }
+}

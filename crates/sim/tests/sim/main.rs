@@ -60,5 +60,6 @@ mod trees;
 mod undone;
 mod unnamed_files;
 mod unreachable;
+mod watches;
 mod whole_directories;
 mod witnesses;

@@ -202,6 +202,12 @@ impl Table {
         Some((file.core, file.counts))
     }
 
+    /// The capability under which a file's core is cached, if it is.
+    pub fn resource_of_core(&mut self, file: Ino) -> Option<Resource> {
+        let has_its_own = self.core_and_extras(file).is_some();
+        if has_its_own { Some(Resource::core(file)) } else { self.home_of(file).map(Resource::directory) }
+    }
+
     pub fn home_of(&self, file: Ino) -> Option<Ino> {
         self.directories.homes.get(&file).copied()
     }

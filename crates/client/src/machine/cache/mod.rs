@@ -21,6 +21,7 @@ pub use self::receipts::Receipt;
 use self::{directories::Directories, invalidations::Invalidations, values::Cached};
 pub(super) use self::{
     invalidations::Stamp,
+    losses::Watcher,
     receipts::Issuer,
     values::{Extras, Listing},
 };

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, ma
 use parking_lot::Mutex;
 use rankfs_client::file::{Access, Job};
 use rankfs_fuse::INodeNo;
-use rankfs_proto::{Ino, lock::HOLDERS_TIME, time::EVICT_AFTER};
+use rankfs_proto::{Caller, Ino, lock::HOLDERS_TIME, time::EVICT_AFTER};
 use rustc_hash::FxHashSet;
 use tokio::{
     sync::mpsc,
@@ -22,6 +22,7 @@ use tokio::{
 use super::{
     Closers,
     shared_memory::MemoryUse,
+    stale_files::StaleFile,
     unmapped_jobs::{JobWatch, Stores},
 };
 use crate::{
@@ -39,7 +40,7 @@ use crate::{
 /// How long a grant waits for all files, before it finds out which of them its job uses.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
 const PATIENCE_FOR_A_WRITER: Duration = Duration::from_millis(1500);
-/// Grants that renew more take turns. Hundreds of them at once would keep the mount's one thread from all other calls.
+/// A grant renews no more than this for other jobs. Hundreds of grants at once would keep the mount from all other calls.
 const MANY_FILES: usize = 64;
 /// For where a guess costs only a short wait.
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
@@ -60,8 +61,8 @@ pub(in crate::live) struct Locking {
     pub(in crate::live) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
     pub mapper: Option<Process>,
-    /// A grant has left its renewal unfinished.
-    is_renewed_aside: AtomicBool,
+    /// The file's, as it was opened.
+    pub version: Option<u64>,
 }
 
 impl Locking {
@@ -74,7 +75,7 @@ impl Locking {
             job: JobWatch::default(),
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),
-            is_renewed_aside: AtomicBool::new(false),
+            version: None,
         }
     }
 }
@@ -136,12 +137,12 @@ struct Renewal {
 
 impl Renewal {
     /// Lets it go on with nobody waiting, unless another of that file does so already.
-    fn set_aside(self) {
-        let open = self.open;
-        if !open.locking.is_renewed_aside.swap(true, Relaxed) {
+    fn set_aside(self, mount: &Arc<Shared>) {
+        let (mount, file) = (mount.clone(), self.open.file.handle().ino);
+        if mount.open_files.stale.set_renewed_aside(file, true) == Some(false) {
             tokio::spawn(async move {
                 self.work.await;
-                open.locking.is_renewed_aside.store(false, Relaxed);
+                mount.open_files.stale.set_renewed_aside(file, false);
             });
         }
     }
@@ -216,64 +217,71 @@ impl Call {
     }
 
     /// For a grant. The job may go on to read any file that it has open or mapped, and it may have had that from
-    /// anybody. Most are fresh already, so it is asked what it uses only if some are not.
+    /// anybody. Few have changed, and those are soon renewed. Otherwise it is asked what it uses.
     pub(in crate::live) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
         let mount = &self.mount;
-        let lenders = self.lenders(holders).await;
-        let read_by =
-            |&uid: &u32| mount.open_files.one_of_each(Group::Renewed(uid, 0)..=Group::Renewed(uid, u64::MAX));
-        let mut files: Vec<_> = lenders.iter().flat_map(read_by).filter(|open| open.id != locked).collect();
-        files.sort_unstable_by_key(|open| open.id);
-        files.dedup_by_key(|open| open.id);
-        let turn = if files.len() > MANY_FILES { Some(mount.wide_renewals.lock().await) } else { None };
-        let mut renewals: Vec<_> = files.into_iter().map(|open| self.renewal(open)).collect();
+        let mut untried = mount.stale_files(RENEWAL_PATIENCE).await;
+        untried.retain(|it| it.id != locked);
         // The kernel writes dirty pages back one by one to drop them, for as long as their job goes on storing.
-        let has_strangers_stores = |it: &Renewal| {
-            mount.kernel.may_have_stores(it.open.id)
-                && !lenders
+        let has_strangers_stores = |id: INodeNo| {
+            mount.kernel.may_have_stores(id)
+                && !mount
+                    .open_files
+                    .all_in(Group::Mappers(id.0))
                     .iter()
-                    .flat_map(|&uid| mount.open_files.all_in(Group::Renewed(uid, it.open.id.0)))
-                    .any(|open| open.locking.was_opened_to_store_by(holders))
+                    .any(|it| it.locking.was_opened_to_store_by(holders))
         };
-        let mut untried: Vec<_> = renewals.extract_if(.., |it| has_strangers_stores(it)).collect();
-        _ = timeout(RENEWAL_PATIENCE, join_all(renewals.iter_mut().map(|it| &mut it.work))).await;
-        renewals.retain(|it| !it.work.is_terminated());
-        drop(turn);
+        let is_worth_a_try = |it: &mut StaleFile| !it.is_renewed_aside && !has_strangers_stores(it.id);
+        let are_many = untried.len() > MANY_FILES;
+        let tried = untried.extract_if(.., |it| !are_many && is_worth_a_try(it));
+        let mut renewals: Vec<_> = tried.filter_map(|it| self.renewal(it.ino)).collect();
+        if !renewals.is_empty() {
+            _ = timeout(RENEWAL_PATIENCE, join_all(renewals.iter_mut().map(|it| &mut it.work))).await;
+            renewals.retain(|it| !it.work.is_terminated());
+        }
         if renewals.is_empty() && untried.is_empty() {
             return;
         }
         let used = look_at_job(holders, LONG_PROC_PATIENCE, callers::files_in_use).await;
         let used: Option<FxHashSet<_>> = used.ok().map(|files| files.into_iter().collect());
-        let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.open.is_among(used));
-        renewals.extract_if(.., |it| !is_used(it)).for_each(Renewal::set_aside);
-        untried.retain(is_used);
-        join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it, holders))).await;
+        let is_used = |ino: Ino, id: INodeNo| {
+            used.as_ref().is_none_or(|it| it.contains(&ino.shown()) || it.contains(&id.0))
+        };
+        renewals
+            .extract_if(.., |it| !is_used(it.open.file.handle().ino, it.open.id))
+            .for_each(|it| it.set_aside(mount));
+        renewals.extend(
+            untried.extract_if(.., |it| is_used(it.ino, it.id)).filter_map(|it| self.renewal(it.ino)),
+        );
+        // So that later grants are spared the look.
+        let others = untried.extract_if(.., is_worth_a_try).take(MANY_FILES);
+        others.filter_map(|it| self.renewal(it.ino)).for_each(|it| it.set_aside(mount));
+        join_all(renewals.into_iter().map(|it| self.finish_renewal(it, holders))).await;
     }
 
-    /// The users whose openings the caller's job may have. A stranger counts if it has opened any file that the job uses.
-    async fn lenders(&self, holders: &[Process]) -> Vec<u32> {
-        let (open_files, is_own) = (&self.mount.open_files, |uid| [0, self.caller.uid].contains(&uid));
-        let mut users = open_files.users_with_renewed_files();
-        if !users.iter().copied().all(is_own)
-            && let Ok(used) = look_at_job(holders, LONG_PROC_PATIENCE, callers::files_in_use).await
-        {
-            let used: FxHashSet<_> = used.into_iter().collect();
-            let has_opened = |uid, id| !open_files.all_in(Group::Renewed(uid, id)).is_empty();
-            users.retain(|&uid| is_own(uid) || used.iter().any(|&id| has_opened(uid, id)));
-        }
-        users
-    }
-
-    fn renewal(&self, renewed: Arc<OpenFile>) -> Renewal {
-        let (call, open) = (self.clone(), renewed.clone());
+    /// None if the file has been closed.
+    fn renewal(&self, file: Ino) -> Option<Renewal> {
+        let (call, open) = (self.clone(), self.mount.open_files.any_in(Group::Renewed(file))?);
+        let (file, id) = (open.file.handle(), open.id);
         let work = async move {
-            if !call.mount.kernel.has_readers(open.id) {
-                _ = call.pages(open.id).rule_out_old_ends().await;
-            } else if call.pages(open.id).renew(call.pid).await.is_err() {
-                _ = call.mount.kernel.drop_all_pages(open.id).await;
+            let Shared { client, kernel, open_files, .. } = &*call.mount;
+            let renewing = async {
+                let version = client.core(&Caller::root(), file).await?.version;
+                let pages = call.pages(id);
+                if kernel.has_readers(id) {
+                    pages.renew(call.pid).await
+                } else {
+                    pages.rule_out_old_ends().await
+                }
+                .map(|()| version)
+            };
+            match renewing.await {
+                Ok(version) => open_files.stale.note_renewed(file, version),
+                Err(_) if kernel.has_readers(id) => _ = kernel.drop_all_pages(id).await,
+                Err(_) => {}
             }
         };
-        Renewal { open: renewed, work: maybe_done(work.boxed()) }
+        Some(Renewal { open, work: maybe_done(work.boxed()) })
     }
 
     /// A job that merely has the file open need not wait for a rank that is down: once the pages are gone, each of its reads would.
@@ -296,7 +304,7 @@ impl Call {
             }
             self.pages(open.id).sweep_all().await;
         }
-        renewal.set_aside();
+        renewal.set_aside(mount);
     }
 }
 

@@ -4,6 +4,7 @@ pub mod directory_locks;
 pub mod handover;
 pub mod jobs;
 pub mod shared_memory;
+pub mod stale_files;
 pub mod unmapped_jobs;
 
 use std::{
