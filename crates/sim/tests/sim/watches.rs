@@ -53,9 +53,11 @@ fn watching(count: usize, lists: bool) -> (Scene, Vec<Handle>) {
 fn one_query_vouches_for_all_of_a_ranks_unchanged_files() {
     let (mut scene, files) = watching(20, false);
     scene.by(B).change(cut(files[7]));
-    scene.run_for(seconds(10));
+    let away = scene.cut_off(A);
+    scene.run_for(seconds(2));
     let first = review(&mut scene, &[], false);
     assert_eq!((first.ended, first.unsure.len()), (vec![files[7].ino], 1));
+    scene.lift(away);
     version(&mut scene, first.unsure[0]);
     assert_eq!(review(&mut scene, &[], true).ended, []);
     assert_eq!(review(&mut scene, &[(files[7], 0)], true).ended, [files[7].ino]);
