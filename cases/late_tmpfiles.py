@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 
-from rig import case, sync
+from rig import case, staged, sync
 
 
 def make_scratch_file(directory, go, told):
@@ -57,5 +57,6 @@ def cut_amid_opens(cluster, a):
 @case("C1754")
 def a_cut_off_node_still_gets_its_tmpfile(cluster, a, b):
     (a / "d").mkdir()
-    seen = next(filter(None, (cut_amid_opens(cluster, a) for _ in range(10))))
+    seen = next(filter(None, (cut_amid_opens(cluster, a) for _ in range(10))), None)
+    staged(seen is not None, "the cut never fell between the requests and their answers")
     return set(seen) == {"no error"}, f"open(O_TMPFILE) gave {dict(seen)}"
