@@ -181,12 +181,21 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 412 [Moving a bound entry](412-moving-a-bound-entry.md)
 - 401 [The race tester with no excuse for a plain `read`](401-the-race-tester-with-no-excuse.md)
 - 449 [The mount's folders](449-the-mounts-folders.md)
+- 456 [456. Stored answers to checks, and receipts](456-stored-answers-and-receipts.md)
+- 457 [457. No second trip for access lists](457-no-second-trip-for-lists.md)
+- 487 [487. Refusing what cannot be kept](487-refusing-what-cannot-be-kept.md)
+- 488 [488. A mount sees its callers, or does not start](488-a-mount-sees-its-callers-or-does-not-start.md)
+- 489 [489. Checking the proofs about names](489-checking-the-proofs-about-names.md)
+- 492 [492. A keeper outlives the mount](492-a-keeper-outlives-the-mount.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
 - 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
 - 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
 - 435 [Watching listings for locks](435-watching-listings.md)
+- 482 [482. Running and writing a program are hidden locks](482-programs-are-hidden-locks.md)
+- 483 [483. A grant renews only the files that have changed](483-a-grant-renews-only-what-has-changed.md)
+- 484 [484. A silent storer is still passed, and not evicted](484-storers-stay-as-they-are.md)
 
 ## Seals, snapshots and repair
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
@@ -232,6 +241,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 332 [Trying the guides and the packages as a new user](332-trying-the-guides-and-packages.md)
 - 370 [What a purge can prove](370-what-a-purge-can-prove.md)
+- 472 [472. One rule for paths](472-one-rule-for-paths.md)
+- 473 [473. A restore that can be undone](473-a-restore-that-can-be-undone.md)
+- 474 [474. A second import](474-a-second-import.md)
+- 475 [475. What a purge and a backup spare](475-what-a-purge-and-a-backup-spare.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -253,6 +266,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
 - 305 [`kestrel` profiled at full size](305-kestrel-profiled-at-full-size.md)
 - 330 [Benchmark runs up to `5a48fb40`](330-benchmark-runs-up-to-5a48fb40.md)
+- 462 [462. Where the time goes at full size](462-where-the-time-goes-at-full-size.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -435,14 +449,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1000 | [What io_uring writes by a direct descriptor is not saved by its close](bug-A1000-a-rings-own-descriptor-saves-nothing.md) | mended |
 | A1001 | [A linked `O_SYNC` append by io_uring is kept only in the mount's memory](bug-A1001-a-linked-append-is-kept-in-memory.md) | mended |
 | A1010 | [On a full store, a killed job's lock passes on without what it wrote](bug-A1010-a-killed-holders-lock-passes-without-its-bytes.md) | mended |
-| A1014 | [A job reads old bytes under its lock once its mount is aborted or killed](bug-A1014-a-job-reads-under-a-lost-lock.md) | **open** |
+| A1014 | [A job reads old bytes under its lock once its mount is aborted or killed](bug-A1014-a-job-reads-under-a-lost-lock.md) | mended, unless the keeper is killed with the mount |
 | A1015 | [On a full store the library's unlock passes on nothing, and its bytes later cover the next holder's](bug-A1015-the-librarys-unlock-leaves-held-bytes.md) | mended |
 | A1017 | [On a full store, any child of a lock's holder makes its unlock skip the held bytes](bug-A1017-a-childs-close-hides-held-bytes.md) | mended |
 | A1031 | [A killed job's bytes show in the output of its untraced rerun](bug-A1031-an-untraced-truncation-records-no-cut.md) | mended |
 | A1100 | [A drain takes an open `O_TMPFILE` file from its job](bug-A1100-a-drain-takes-an-open-tmpfile.md) | mended |
 | A1101 | [An eviction takes an open file that has no name, and its node goes on](bug-A1101-an-eviction-takes-an-open-file.md) | mended |
 | A1102 | [After a full store, a job that has gone overwrites its rerun's synced output](bug-A1102-held-bytes-cover-a-rerun.md) | mended |
-| A1103 | [The last change of a killed library program, or of a killed mount, can be made after its job has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **partly mended** |
+| A1103 | [The last change of a killed library program, or of a killed mount, can be made after its job has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | mended for a mount whose keeper lives |
 | A1104 | [A killed process's `close` is never run if its job has a directory open](bug-A1104-a-killed-workers-close-is-never-run.md) | mended |
 | A1105 | [A seal passes over uncommitted bytes](bug-A1105-a-seal-passes-over-uncommitted-bytes.md) | mended |
 | A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | mended |
@@ -457,7 +471,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1309 | [`rankfs find . --delete` purges the whole file system](bug-A1309-find-dot-purges-everything.md) | mended |
 | A1320 | [A purge takes a file whose reader's note was never stored](bug-A1320-a-purge-misses-a-dead-nodes-reads.md) | mended |
 | A1321 | [A purge takes files whose reads move no time of access](bug-A1321-a-purge-misses-reads-that-move-no-time.md) | mended |
-| A1328 | [A purge takes a file that is held only by `O_PATH` or a bind mount](bug-A1328-a-purge-takes-a-file-that-is-only-bound.md) | **partly mended** |
+| A1328 | [A purge takes a file that is held only by `O_PATH` or a bind mount](bug-A1328-a-purge-takes-a-file-that-is-only-bound.md) | closed: the rest is no wrong answer |
 | A1330 | [Making a file smaller in a full quota empties it](bug-A1330-shrinking-a-file-in-a-full-quota-empties-it.md) | mended |
 | A1400 | [A purge deletes files that a confined or squashed mount is reading](bug-A1400-a-purge-takes-what-a-limited-mount-reads.md) | mended |
 | A1700 | [A census overlooks a held file beside open directories](bug-A1700-a-census-overlooks-a-held-file.md) | mended |
@@ -468,6 +482,22 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2155 | [A new local store on ext4 without a journal does not outlast a loss of power](bug-A2155-a-new-stores-folders-are-not-synced.md) | mended |
 | A2160 | [After a repair, a purge forgets that clients have gone](bug-A2160-a-repair-forgets-that-clients-have-gone.md) | mended |
 | A2200 | [A mount that starts on a busy node is slow for good](bug-A2200-a-slow-start-makes-a-mount-slow-for-good.md) | mended |
+| A2360 | [Under Slurm 23.02 or later, no finished job is run again](bug-A2360-a-newer-slurm-reruns-no-finished-job.md) | mended |
+| A2361 | [A relative path removes another tree](bug-A2361-a-relative-path-removes-another-tree.md) | mended |
+| A2362 | [A purge takes what has just arrived](bug-A2362-a-purge-takes-what-has-just-arrived.md) | mended |
+| A2363 | [Removing a backup's snapshot spoils the backup](bug-A2363-removing-a-snapshot-spoils-a-backup.md) | mended |
+| A2364 | [A backup goes into its own file system](bug-A2364-a-backup-goes-into-its-own-file-system.md) | mended |
+| A2365 | [A backup keeps a closed directory open](bug-A2365-a-backup-keeps-a-closed-directory-open.md) | mended |
+| A2366 | [A restore erases later work](bug-A2366-a-restore-erases-later-work.md) | mended |
+| A2367 | [A limit misses its job](bug-A2367-a-limit-misses-its-job.md) | mended |
+| A2368 | [Typed forms are misread or refused](bug-A2368-forms-are-misread-or-refused.md) | mended |
+| A2369 | [A remount from fstab is refused](bug-A2369-a-remount-is-refused.md) | mended |
+| A2370 | [`F_GETLK` blames a stranger](bug-A2370-getlk-blames-a-stranger.md) | mended |
+| A2371 | [`pin` leaves files with two names behind](bug-A2371-pin-leaves-linked-files.md) | mended |
+| A2372 | [Every node's `updatedb` walks the mount](bug-A2372-updatedb-walks-the-mount.md) | mended |
+| A2373 | [A second import undoes users' changes](bug-A2373-a-second-import-undoes-users-changes.md) | mended |
+| A2374 | [`up --store rados` cannot mount with Debian 13's Ceph](bug-A2374-up-fails-on-debian-13s-ceph.md) | mended |
+| A2375 | [Under Slurm 24.11, a node that has been resumed is not drained again](bug-A2375-a-resumed-node-is-not-drained-again.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -500,7 +530,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
 | B28 | [A stopped helper hangs opens](bug-B28-a-stopped-helper.md) | mended |
-| B29 | [A mount that is killed while it drops a page or a name never exits](bug-B29-a-killed-mount-stays.md) | **partly mended** |
+| B29 | [A mount that is killed while it drops a page or a name never exits](bug-B29-a-killed-mount-stays.md) | partly mended |
 | B30 | [A killed job with dirty mapped pages stays while its rank is down](bug-B30-a-job-with-dirty-pages-stays.md) | **open, with a proof for a file that has several mappers and a failed attempt for one that has one** |
 | B31 | [`statfs` ends following, unseen callers wait, and followers undo a `taskset`](bug-B31-three-defects-of-followers.md) | mended |
 | B32 | [A read into a mapping is lost if that has moved, or another user opened it](bug-B32-the-mount-overlooks-a-mapping.md) | mended |
@@ -519,7 +549,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B60 | [On a full store, readers of a shared log get EIO](bug-B60-a-full-store-fails-reads-with-eio.md) | mended |
 | B61 | [On a mount that cannot see its callers, emptying a busy log gives EINVAL](bug-B61-an-unseen-truncation-beside-a-writer.md) | mended |
 | B62 | [A store at the new end of a file is lost if the helper is late](bug-B62-a-late-helper-loses-stores.md) | mended |
-| B63 | [The helper overlooks a lease, and breaks it](bug-B63-the-helper-overlooks-a-lease.md) | **partly mended** |
+| B63 | [The helper overlooks a lease, and breaks it](bug-B63-the-helper-overlooks-a-lease.md) | partly mended |
 | B64 | [Stored zeros are lost because a job that computes seems to be truncating still](bug-B64-a-busy-job-seems-to-be-truncating.md) | mended |
 | B65 | [While rank 0 is down, a store to another rank's file is lost](bug-B65-the-helper-waits-for-another-rank.md) | mended |
 | B66 | [A detached mount loses stores at a file's new end](bug-B66-a-detached-mount-loses-stores.md) | mended |
@@ -549,7 +579,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
-| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open for a silent node, with a proof** |
+| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | mended |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | **partly mended** |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
@@ -576,7 +606,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1027 | [After a killed synchronous write, the node's next append overwrites synced bytes](bug-B1027-an-append-after-a-killed-write-overwrites.md) | mended |
 | B1028 | [A killed job's punch or truncation leaves its own node old pages for good](bug-B1028-a-killed-jobs-punch-leaves-old-pages.md) | mended |
 | B1029 | [After a takeover a confined mount reads old bytes, though the writer's `fsync` has returned](bug-B1029-a-confined-mount-keeps-old-pages.md) | mended |
-| B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | **open** |
+| B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | mended |
 | B1035 | [An append by `RWF_APPEND` overwrites lines after another node's truncation](bug-B1035-an-append-by-flag-overwrites-after-a-rotation.md) | mended |
 | B1038 | [A confirmed change and a long append wait for each other, until the append is torn](bug-B1038-a-guard-and-a-recall-wait-for-each-other.md) | mended |
 | B1039 | [Berkeley DB waits for minutes before it is refused](bug-B1039-berkeley-db-waits-minutes-for-its-refusal.md) | mended |
@@ -596,10 +626,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2005 | [Thousands of confirmed changes of one file all but stop](bug-B2005-confirmed-changes-of-one-file-go-one-at-a-time.md) | mended |
 | B2006 | [A short append from a mapping is seen 0.1 s late, even by its writer](bug-B2006-a-short-append-from-a-mapping-is-seen-late.md) | mended |
 | B2007 | [A long append is slow in a process with thousands of mappings](bug-B2007-long-appends-are-slow-beside-many-mappings.md) | **open** |
-| B2103 | [Half a program is started while its writer's node is silent](bug-B2103-half-a-program-is-started.md) | **partly mended** |
+| B2103 | [Half a program is started while its writer's node is silent](bug-B2103-half-a-program-is-started.md) | mended |
 | B2105 | [A running program is overwritten though the monitors vouch for its node](bug-B2105-an-appellants-program-is-overwritten.md) | mended |
 | B2106 | [A program that moves to another rank is started beside its live writer](bug-B2106-a-moved-program-forgets-its-writer.md) | mended |
-| B2250 | [A running program that has moved is overwritten though the monitors vouch for its node](bug-B2250-an-appellants-moved-program-is-overwritten.md) | **open** |
+| B2250 | [A running program that has moved is overwritten though the monitors vouch for its node](bug-B2250-an-appellants-moved-program-is-overwritten.md) | mended |
+| B2420 | [A lease on the size stays at the old rank if the file moves as its pages are released](bug-B2420-a-size-lease-stays-behind-after-a-move.md) | mended |
+| B2421 | [A program that nobody runs gives ETXTBSY, or keeps its writer waiting](bug-B2421-a-program-that-nobody-runs-is-busy.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -609,7 +641,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C3 | [`seekdir` skips names that nobody touched](bug-C3-seekdir-skips-names.md) | mended |
 | C4 | [`open(O_CREAT)` gives ENOENT](bug-C4-open-with-o-creat-finds-nothing.md) | mended |
 | C5 | [The library's `open(O_CREAT)` gives ENOENT](bug-C5-library-open-with-o-creat.md) | mended |
-| C6 | [On one mount, `getcwd` gives ENOENT after a directory's rename](bug-C6-getcwd-fails-after-own-rename.md) | **partly mended** |
+| C6 | [On one mount, `getcwd` gives ENOENT after a directory's rename](bug-C6-getcwd-fails-after-own-rename.md) | a limit of FUSE |
 | C7 | [A stranger's killed `rmdir` breaks `getcwd` for root](bug-C7-killed-rmdir-breaks-getcwd.md) | mended |
 | C8 | [Making a name in a removed directory gives ESTALE](bug-C8-estale-in-a-removed-directory.md) | mended |
 | C9 | [Ctrl-C in a debugger fails a change that happens](bug-C9-debuggers-interrupt-fails-a-change.md) | mended |
@@ -617,8 +649,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C11 | [The library's `close` takes away a capability that was set after the write](bug-C11-library-close-takes-a-capability.md) | mended |
 | C12 | [A free byte cannot be locked if over 1,024 ranges end just before it](bug-C12-free-range-cannot-be-locked.md) | mended |
 | C13 | [An `flock` is refused just after its holder's `close` has returned](bug-C13-closed-files-flock-is-still-held.md) | mended |
-| C14 | [An `flock` on a directory does not exclude other mounts](bug-C14-directory-flock-is-local.md) | **partly mended** |
-| C15 | [A legal rename fails after another node's move of an ancestor](bug-C15-rename-sees-an-old-ancestor.md) | **partly mended** |
+| C14 | [An `flock` on a directory does not exclude other mounts](bug-C14-directory-flock-is-local.md) | a limit of FUSE |
+| C15 | [A legal rename fails after another node's move of an ancestor](bug-C15-rename-sees-an-old-ancestor.md) | a limit of FUSE |
 | C16 | [A wait for a lock misses its signal](bug-C16-lock-wait-misses-its-signal.md) | mended |
 | C17 | [Crossed record locks wait for ever](bug-C17-crossed-record-locks-wait-for-ever.md) | mended |
 | C18 | [`rankfs_readdir` hangs in a forked child](bug-C18-library-readdir-hangs-in-a-child.md) | mended |
@@ -630,15 +662,15 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C24 | [A process's own ranges give it ENOLCK](bug-C24-own-ranges-are-in-the-way.md) | mended |
 | C25 | [A tree's own mount grants an `flock` that another mount holds](bug-C25-sealed-mount-ignores-others-flocks.md) | mended |
 | C26 | [An `flock` outlasts its `close` for as long as its job's other files take](bug-C26-flock-outlasts-its-close.md) | mended |
-| C30 | [`access` says yes to what an `open` refuses](bug-C30-access-allows-too-much.md) | **partly mended** |
+| C30 | [`access` says yes to what an `open` refuses](bug-C30-access-allows-too-much.md) | mended |
 | C31 | [A schedule that is turned off leaves one snapshot too many](bug-C31-schedule-leaves-one-snapshot-too-many.md) | mended |
 | C32 | [A directory that another node has removed is still found, for a second after a rename](bug-C32-removed-directory-is-still-found.md) | mended |
-| C33 | [`fchmod` is refused to an owner whom another node has just named](bug-C33-new-owner-cannot-fchmod.md) | **open** |
-| C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | **partly mended** |
+| C33 | [`fchmod` is refused to an owner whom another node has just named](bug-C33-new-owner-cannot-fchmod.md) | a limit of FUSE |
+| C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | mended |
 | C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | mended |
 | C36 | [`link` gives ENOENT for a file whose first write the kernel takes in late](bug-C36-late-write-spoils-a-link.md) | mended |
-| C37 | [A confined mount loses an open directory that leaves its path](bug-C37-confined-mount-loses-a-moved-directory.md) | **no mend is possible** |
-| C38 | [A directory cannot be moved to a place over 4,096 levels deep](bug-C38-move-to-a-very-deep-place-fails.md) | **partly mended** |
+| C37 | [A confined mount loses an open directory that leaves its path](bug-C37-confined-mount-loses-a-moved-directory.md) | closed: the rest is no wrong answer |
+| C38 | [A directory cannot be moved to a place over 4,096 levels deep](bug-C38-move-to-a-very-deep-place-fails.md) | closed: the rest is no wrong answer |
 | C39 | [Without `default_permissions`, a new program's set-gid bit is judged by old attributes](bug-C39-set-gid-bit-by-old-attributes.md) | mended |
 | C40 | [A user can move a stranger's directory in the kernel's tree](bug-C40-an-alias-moves-a-strangers-directory.md) | mended |
 | C41 | [Unseen callers both win a rename where the helper cannot go](bug-C41-unseen-callers-both-win-out-of-reach.md) | mended |
@@ -650,22 +682,22 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C54 | [A job waits for a directory that another job wants to lock](bug-C54-stranger-waits-for-a-directorys-lock.md) | mended |
 | C55 | [Locks that must not wait take 3 s each, when two nodes share a file](bug-C55-closes-and-refusals-wait-for-each-other.md) | mended |
 | C56 | [A lock on a dead rank stops jobs that never used that rank](bug-C56-a-dead-ranks-lock-stops-other-jobs.md) | mended |
-| C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | **mended, but for a limit** |
+| C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | mended |
 | C61 | [A directory that was opened with `O_PATH` during its rename seems to have gone](bug-C61-a-descriptor-of-a-renamed-directory-fails.md) | mended |
-| C62 | [A watched file that is deleted is never freed, and its watcher is not told](bug-C62-no-event-for-a-deleted-file.md) | **partly mended** |
-| C63 | [On one mount, an open file seems deleted after its rename](bug-C63-an-open-file-seems-deleted.md) | **partly mended** |
+| C62 | [A watched file that is deleted is never freed, and its watcher is not told](bug-C62-no-event-for-a-deleted-file.md) | closed: the rest is no wrong answer |
+| C63 | [On one mount, an open file seems deleted after its rename](bug-C63-an-open-file-seems-deleted.md) | a limit of FUSE |
 | C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | mended |
 | C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
 | C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
 | C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | mended |
 | C83 | [A failed move is tried again in a slow second walk, and gives ESTALE](bug-C83-a-slow-second-walk-gives-estale.md) | mended |
-| C84 | [An unlock waits for many seconds, to write back another job's stores](bug-C84-unlock-writes-back-a-strangers-stores.md) | **partly mended** |
+| C84 | [An unlock waits for many seconds, to write back another job's stores](bug-C84-unlock-writes-back-a-strangers-stores.md) | partly mended |
 | C85 | [Locks that must not wait take 3 s each, when threads on two nodes share a file](bug-C85-threads-locks-take-three-seconds.md) | mended |
 | C86 | [`rankfs down` just after `up` fails with a wrong error, which hides a loss](bug-C86-down-just-after-up-gives-a-wrong-error.md) | mended |
 | C91 | [A change by an alias whose directory has gone hits whatever has its name now](bug-C91-a-dead-alias-changes-a-strangers-file.md) | mended |
-| C92 | [`link` is refused for a file that has a name, where the kernel would not walk again](bug-C92-links-are-refused-with-no-second-walk.md) | **partly mended** |
+| C92 | [`link` is refused for a file that has a name, where the kernel would not walk again](bug-C92-links-are-refused-with-no-second-walk.md) | mended |
 | C93 | [One eviction can stop a rank while it forgets tombstones](bug-C93-forgetting-tombstones-stops-a-rank.md) | mended |
-| C94 | [A name can leave a directory before another rank's directory has counted it](bug-C94-directories-counts-disagree.md) | **open** |
+| C94 | [A name can leave a directory before another rank's directory has counted it](bug-C94-directories-counts-disagree.md) | closed: the rest is no wrong answer |
 | C95 | [`rmdir` gives ESTALE if its directory has just been moved there, and is then replaced](bug-C95-rmdir-of-a-moved-directory-gives-estale.md) | mended |
 | C96 | [`access` refuses writing to an overlay that lies on a sealed tree](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md) | mended |
 | C97 | [A rename by a caller that the mount cannot see can wait 10 s for its own lock](bug-C97-an-unseen-rename-waits-for-its-own-lock.md) | mended |
@@ -675,14 +707,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C150 | [A rename of a name to itself can give EBUSY](bug-C150-rename-to-its-own-name-gives-ebusy.md) | mended |
 | C151 | [A rename between two links of one file can give EACCES](bug-C151-rename-between-links-is-refused.md) | mended |
 | C152 | [`RENAME_NOREPLACE` can give ENOENT for what another node has just moved](bug-C152-rename-of-what-has-just-moved.md) | mended |
-| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | **partly mended** |
-| C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | **partly mended** |
-| C181 | [`listxattr` and `getxattr` give ESTALE in a removed working directory](bug-C181-xattrs-of-a-purged-directory.md) | **partly mended** |
+| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | a limit of FUSE |
+| C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | a limit of FUSE |
+| C181 | [`listxattr` and `getxattr` give ESTALE in a removed working directory](bug-C181-xattrs-of-a-purged-directory.md) | closed: the rest is no wrong answer |
 | C182 | [The library enters a closed directory, and `rankfs_mkdirs` gives ESTALE](bug-C182-library-working-directories.md) | mended |
 | C183 | [`getcwd` goes on failing in a directory that has its name back](bug-C183-getcwd-fails-after-a-name-is-back.md) | mended |
 | C184 | [While a node renames a directory, its old name still works there](bug-C184-an-old-name-works-during-a-rename.md) | mended |
 | C185 | [A thread that polls slowly is taken to be on its second walk](bug-C185-a-slow-poller-has-no-second-walk.md) | mended |
-| C186 | [Calls that the kernel answers alone still find an old name](bug-C186-calls-with-no-request-find-an-old-name.md) | **mended, but for a limit** |
+| C186 | [Calls that the kernel answers alone still find an old name](bug-C186-calls-with-no-request-find-an-old-name.md) | a limit of FUSE |
 | C187 | [A move is not followed within a second of another](bug-C187-a-move-is-not-followed-soon-after-another.md) | mended |
 | C200 | [When clocks differ by seconds, changes move neither mtime nor ctime](bug-C200-times-stand-still-when-clocks-differ.md) | mended |
 | C201 | [A write leaves an mtime that lies in the future](bug-C201-a-write-keeps-a-future-mtime.md) | mended |
@@ -698,24 +730,24 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
-| C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | **partly mended** |
-| C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | **partly mended** |
+| C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
+| C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | partly mended |
 | C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | mended |
 | C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **partly mended** |
 | C1003 | [Reads under `.snap` use up a mount's descriptors, and other jobs then lose data](bug-C1003-snapshots-use-up-the-descriptors.md) | mended |
 | C1004 | [A directory's `flock` excludes no other node if the mount may not trace its job](bug-C1004-an-untraced-job-locks-no-directory.md) | mended |
 | C1005 | [Under another namespace's `/proc`, both nodes win a rename](bug-C1005-a-foreign-proc-shows-strangers.md) | mended |
 | C1006 | [io_uring's calls lose their groups after a drop of privileges](bug-C1006-a-ring-goes-by-old-groups.md) | mended |
-| C1007 | [A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`](bug-C1007-a-false-deadlock-for-32-bits.md) | **partly mended** |
+| C1007 | [A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`](bug-C1007-a-false-deadlock-for-32-bits.md) | mended |
 | C1008 | [Core files are empty without `default_permissions`](bug-C1008-core-files-are-empty.md) | mended |
 | C1016 | [A file that the library has unlocked and closed stays locked for 45 s after its program](bug-C1016-a-closed-file-keeps-its-flock.md) | mended |
 | C1019 | [`execve` with a close-on-exec descriptor hangs on Linux 6.1.170](bug-C1019-an-exec-waits-for-its-own-flush.md) | mended |
 | C1023 | [`F_GETLK` shows bytes of a kept lock that were unlocked](bug-C1023-getlk-shows-kept-bytes.md) | mended |
 | C1025 | [A job with an interval timer never hears of a deadlock](bug-C1025-a-timer-hides-a-deadlock.md) | mended |
 | C1026 | [A waiter with an interval timer starves](bug-C1026-a-waiter-with-a-timer-starves.md) | mended |
-| C1030 | [A cached `read` does not wait for a directory's `flock`](bug-C1030-a-cached-read-passes-a-directorys-lock.md) | **open** |
+| C1030 | [A cached `read` does not wait for a directory's `flock`](bug-C1030-a-cached-read-passes-a-directorys-lock.md) | a limit of FUSE |
 | C1032 | [Untraced jobs wait for their neighbours' locks on directories, and deadlock](bug-C1032-untraced-jobs-wait-for-neighbours-locks.md) | mended |
-| C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | **partly mended** |
+| C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | mended |
 | C1036 | [A move that waits for a silent storer holds up the readers of its other files](bug-C1036-a-move-behind-a-silent-storer-holds-up-readers.md) | mended |
 | C1037 | [A rename that waits for a silent storer holds up its node's other renames](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md) | mended |
 | C1100 | [A library write that fails has landed in part](bug-C1100-a-refused-library-write-lands-in-part.md) | mended |
@@ -730,7 +762,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1414 | [Sealing a tree breaks the containers that use it](bug-C1414-a-seal-breaks-running-containers.md) | mended |
 | C1417 | [`cp -p` and `setfacl` give EIO in an overlay](bug-C1417-setting-a-list-in-an-overlay-gives-eio.md) | mended |
 | C1418 | [An overlay's copy-up strips set-id bits and capabilities](bug-C1418-a-copy-up-strips-set-id-bits.md) | mended |
-| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | **partly mended** |
+| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | mended |
 | C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | mended |
 | C1516 | [A program that has ended gives ETXTBSY, if its node is silent and a writer was refused before](bug-C1516-an-ended-program-gives-etxtbsy.md) | mended |
 | C1517 | [A call from a C++ `thread_local`'s destructor aborts the program](bug-C1517-a-threads-destructor-aborts-the-program.md) | mended |
@@ -741,7 +773,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | mended |
 | C1703 | [With `metacopy`, an overlay's `open` clears set-id bits](bug-C1703-an-open-with-metacopy-clears-set-id-bits.md) | mended |
 | C1704 | [An overlay's user is refused by the lower directory's mode](bug-C1704-an-overlays-user-is-refused-by-the-lower-directory.md) | mended |
-| C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | **partly mended** |
+| C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | mended |
 | C1754 | [`open(O_TMPFILE)` gives ENOENT after a cut of 20 s](bug-C1754-a-tmpfile-is-purged-before-its-maker-hears.md) | mended |
 | C1900 | [The C library aborts a program that is short of descriptors](bug-C1900-a-program-short-of-descriptors-is-aborted.md) | mended |
 | C1905 | [The C library's threads take the program's signals, and a cancellation aborts it](bug-C1905-the-librarys-threads-take-signals.md) | mended |
@@ -754,9 +786,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2201 | [A signal's handler that calls the C library hangs or aborts the program](bug-C2201-a-handler-meets-the-call-that-it-interrupted.md) | mended |
 | C2202 | [In a forked child, the C library's threads take signals](bug-C2202-a-forked-childs-threads-take-signals.md) | mended |
 | C2203 | [No signal ends the C library's wait for a lock](bug-C2203-no-signal-ends-the-librarys-wait-for-a-lock.md) | mended |
-| C2252 | [Files that are exchanged in an overlay give ESTALE for good](bug-C2252-exchanged-files-in-an-overlay-give-estale.md) | **open** |
+| C2252 | [Files that are exchanged in an overlay give ESTALE for good](bug-C2252-exchanged-files-in-an-overlay-give-estale.md) | mended |
 | C2253 | [A new file in an overlay gives ESTALE for good, at a name that another has just left](bug-C2253-a-new-file-in-an-overlay-gives-estale.md) | mended |
-| C2254 | [On a mount that may not trace, `..` is still old for a second after some ordinary calls](bug-C2254-dot-dot-is-old-after-an-untraced-look-up.md) | **open** |
+| C2254 | [On a mount that may not trace, `..` is still old for a second after some ordinary calls](bug-C2254-dot-dot-is-old-after-an-untraced-look-up.md) | mended |
+| C2321 | [A forbidden rename of a lent directory reports success](bug-C2321-a-forbidden-rename-succeeds.md) | mended |
+| C2422 | [A lock costs as much as all of its user's open files, and one dead rank slows them all](bug-C2422-a-lock-costs-as-much-as-all-open-files.md) | mended |
+| C2440 | [A mount can be exported, and its handles go stale](bug-C2440-a-mount-can-be-exported.md) | mended |
+| C2441 | [Under Yama's strictest setting, `rm ../result` removes the wrong file](bug-C2441-under-yama-dot-dot-leads-to-the-old-parent.md) | mended |
+| C2442 | [`..` is old if tracing is forbidden after the mount has started](bug-C2442-tracing-is-forbidden-after-the-start.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -778,7 +815,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D15 | [A seal misses a writer that moves to an heir](bug-D15-seal-misses-a-writer-in-a-drain.md) | mended |
 | D16 | [One job's stuck changes stop its user's other jobs](bug-D16-one-jobs-stuck-changes-stop-its-users-others.md) | **partly mended** |
 | D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
-| D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
+| D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | closed: the rest is no wrong answer |
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
@@ -869,7 +906,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1229 | [A holder that loses its manifest and its last segment at once drops that segment's records](bug-E1229-a-manifest-and-a-segment-lost-at-once.md) | mended |
 | E1230 | [A file in lost+found stays charged to the tree that it has left](bug-E1230-found-files-stay-in-their-quota.md) | mended |
 | E1231 | [A repaired rank cannot be drained, and `check` calls it clean](bug-E1231-stray-marks-hold-a-drain.md) | mended |
-| E1301 | [The health check brings a cancelled job back](bug-E1301-the-health-check-revives-a-cancelled-job.md) | **open** |
+| E1301 | [The health check brings a cancelled job back](bug-E1301-the-health-check-revives-a-cancelled-job.md) | mended |
 | E1303 | [`client evict c1` also stops `c1.physics.example`](bug-E1303-evict-takes-a-namesake.md) | mended |
 | E1308 | [An import passes over what is renamed at the source, and exits with 0](bug-E1308-an-import-skips-a-renamed-directory.md) | mended |
 | E1312 | [A path through `/proc/PID/root` names another tree](bug-E1312-a-path-through-proc-names-another-tree.md) | mended |
@@ -911,7 +948,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E2153 | [An import splits a hard link whose ctime moves while it is read](bug-E2153-an-import-splits-a-hard-link.md) | mended |
 | E2156 | [After a repair and a drain, `quota list` never ends](bug-E2156-a-repair-leaves-a-stub-that-leads-to-itself.md) | mended |
 | E2158 | [The health check resumes a node without its second `noauto` mount](bug-E2158-a-node-resumes-without-its-second-mount.md) | mended |
-| E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | **open** |
+| E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -961,7 +998,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F1406 | [A copy from `.snap` loses hard links](bug-F1406-a-copy-from-snap-loses-hard-links.md) | mended |
 | F1407 | [`access` allows writing under `.snap`](bug-F1407-access-allows-writing-under-snap.md) | mended |
 | F1408 | [On a mount with `root=`, `.snap` shows another tree after a rename](bug-F1408-snap-of-a-renamed-root-shows-another-tree.md) | mended |
-| F1409 | [`mkdir -p` of a directory under `.snap` hides the snapshots](bug-F1409-mkdir-p-hides-the-snapshots.md) | **partly mended** |
+| F1409 | [`mkdir -p` of a directory under `.snap` hides the snapshots](bug-F1409-mkdir-p-hides-the-snapshots.md) | mended |
 | F1802 | [A retired rank's journal, and what it dropped last, stay for ever](bug-F1802-a-retired-ranks-journal-stays.md) | mended |
 | F1804 | [A backup with a lower `--keep` gives up older ones, and then fails](bug-F1804-a-failed-backup-gives-up-older-ones.md) | mended |
 | F1807 | [A snapshot can be called `.` or `..`](bug-F1807-a-snapshot-called-dot.md) | mended |
@@ -1055,7 +1092,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G1507 | [Restarted monitors mark down an OSD that has often been down, and it exits](bug-G1507-restarted-monitors-make-an-osd-exit.md) | mended |
 | G1508 | [`rankfs up` fails if a node is dying as it looks](bug-G1508-up-takes-a-dying-node-for-a-live-one.md) | mended |
 | G1521 | [No alert fires for a monitor that is cut off](bug-G1521-no-alert-for-a-monitor-that-is-cut-off.md) | mended |
-| G1705 | [One rename that waits for a dead rank stops all its mount's renames](bug-G1705-one-waiting-rename-stops-all-others.md) | **partly mended** |
+| G1705 | [One rename that waits for a dead rank stops all its mount's renames](bug-G1705-one-waiting-rename-stops-all-others.md) | partly mended |
 | G1755 | [A client that ends between its hello and its welcome stops a rank's purges](bug-G1755-no-goodbye-before-a-welcome.md) | mended |
 | G1759 | [After a handover, overwriting a program that has just moved waits 45 s](bug-G1759-a-successor-waits-for-runners-that-have-come.md) | mended |
 | G1760 | [Monitors refuse relayed replays of over 8 KiB](bug-G1760-monitors-refuse-relayed-replays.md) | mended |
@@ -1063,6 +1100,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2100 | [Two kills from outside set a harmless change aside](bug-G2100-two-kills-set-a-harmless-change-aside.md) | mended |
 | G2102 | [Two stalls of 1.3 s set a harmless job's file aside](bug-G2102-two-stalls-set-a-harmless-file-aside.md) | mended |
 | G2104 | [`mv file dir/` waits for a dead rank that it does not need](bug-G2104-mv-waits-for-a-rank-that-it-does-not-need.md) | mended |
+| G2340 | [If clients keep dying, `find --delete` and a second import almost stop](bug-G2340-steady-deaths-stall-a-purge.md) | mended |
+| G2341 | [A job that streams looks idle in `rankfs top`](bug-G2341-a-streaming-job-looks-idle.md) | mended |
+| G2460 | [SIGHUP ends a mount, and its log cannot be rotated](bug-G2460-a-hang-up-ends-a-mount.md) | mended |
+| G2461 | [The OOM killer can take a mount before the job that used the memory](bug-G2461-the-oom-killer-takes-a-mount.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -1079,7 +1120,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H10 | [A squashed client reads root's private files](bug-H10-squashed-client-reads-roots-files.md) | mended |
 | H11 | [A file's token opens a directory outside the path](bug-H11-a-files-token-opens-a-directory.md) | mended |
 | H12 | [Whoever may write a set-uid program can become its owner](bug-H12-a-writer-of-a-set-uid-program.md) | mended |
-| H13 | [Another node's rename strips a container's read-only bind](bug-H13-rename-elsewhere-strips-a-container.md) | **partly mended** |
+| H13 | [Another node's rename strips a container's read-only bind](bug-H13-rename-elsewhere-strips-a-container.md) | a limit of FUSE |
 | H14 | [A removed sealed tree is no longer behind its closed directory](bug-H14-removed-tree-leaves-its-closed-directory.md) | mended |
 | H15 | [A listing gives tokens for files that may not be reached](bug-H15-listing-gives-tokens-without-search.md) | mended |
 | H16 | [A credential that may not write a file stops all who may](bug-H16-a-refused-writer-stops-the-others.md) | mended |
@@ -1100,7 +1141,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H31 | [One user's open directories slow every call on the mount](bug-H31-open-directories-slow-every-call.md) | mended |
 | H32 | [One credential can shut out every other's appeals](bug-H32-one-credential-shuts-out-appeals.md) | mended |
 | H33 | [One credential can get others refused a lock that is free](bug-H33-one-credential-ends-all-asking-about-locks.md) | mended |
-| H34 | [A job's own open directories slow each of its calls](bug-H34-a-jobs-open-directories-slow-it.md) | **partly mended** |
+| H34 | [A job's own open directories slow each of its calls](bug-H34-a-jobs-open-directories-slow-it.md) | partly mended |
 | H35 | [A mount that outlives its credential hangs for ever](bug-H35-a-mount-outlives-its-credential.md) | mended |
 | H36 | [One monitor's wrong clock makes new mounts fail](bug-H36-one-monitors-clock-refuses-mounts.md) | mended |
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
@@ -1123,7 +1164,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1410 | [In an overlay, strangers read and write a file of mode 600](bug-H1410-an-overlay-judges-by-the-mode-before-a-list.md) | mended |
 | H1411 | [Without `default_permissions`, strangers get past modes and the sticky bit](bug-H1411-a-shared-mount-without-the-kernels-checks.md) | mended |
 | H1412 | [In an overlay, a user's write keeps a file set-uid root](bug-H1412-a-write-in-an-overlay-keeps-set-uid.md) | mended |
-| H1415 | [Another node's rename of a file strips its bind](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md) | **partly mended** |
+| H1415 | [Another node's rename of a file strips its bind](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md) | partly mended |
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
@@ -1134,6 +1175,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **partly mended** |
 | H2052 | [Another node's rename strips a chrooted job's binds](bug-H2052-a-rename-strips-a-chrooted-jobs-binds.md) | mended |
 | H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | mended in the simulator's check |
+| H2322 | [A program under `.snap` runs only if its caller may read it](bug-H2322-a-program-under-snap-needs-to-be-readable.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
