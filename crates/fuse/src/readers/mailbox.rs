@@ -34,6 +34,10 @@ impl Mailbox {
         has_room
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.load(SeqCst) == EMPTY
+    }
+
     pub fn has(&self, id: RequestId) -> bool {
         self.state.load(SeqCst) == id.0
     }

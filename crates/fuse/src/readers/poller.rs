@@ -36,12 +36,16 @@ use super::{
 };
 use crate::{Opcode, Request, session::Server};
 
-/// It parks after so many rounds in a row with no request from its own core. An empty round takes about a microsecond.
-const MAX_IDLE_ROUNDS: u32 = 100;
-/// A round in which it read another core's request counts as this many.
-const ROUNDS_FOR_ANOTHERS: u32 = 6;
-/// A request from its own core is late after this many.
-const LATE_ROUNDS: u32 = 3;
+/// It parks once it has had its core to itself for so long, with no request from there.
+const LONGEST_SPIN: Duration = Duration::from_micros(150);
+/// It also parks after so many requests in a row that were not from its core.
+const MAX_STRANGERS: u32 = 16;
+/// If a turn of its spin takes this long, another thread has had the core.
+const LOST_CORE: Duration = Duration::from_nanos(2500);
+/// While it has the core to itself it reads only this often, for callers that have no poller.
+const READ_EVERY: Duration = Duration::from_micros(20);
+/// A request from its own core is late if no other thread has had that core for this long.
+const LATE: Duration = Duration::from_micros(8);
 /// How long a request waits in a mailbox. The poller there needs only a context switch to get to it.
 const MAIL_WAITS: Duration = Duration::from_micros(6);
 /// After this long a parked poller is an ordinary thread again, so that a signal does not have to wait for its core.
@@ -66,6 +70,17 @@ pub struct Poller {
     mailbox: CachePadded<Mailbox>,
     pub progress: CachePadded<Progress>,
     local_requests: CachePadded<AtomicU64>,
+    /// How often it has waited in vain for another to collect a request.
+    uncollected: AtomicU64,
+}
+
+/// What has happened since a poller's last request from its own core.
+#[derive(Default)]
+struct Spell {
+    spun: Duration,
+    /// The part of that since another thread last had the core.
+    alone: Duration,
+    strangers: u32,
 }
 
 /// Who should serve a request.
@@ -86,9 +101,12 @@ thread_local! {
 
 /// Call this before a request starts a thread or a process, which would inherit a poller's class and core.
 pub fn leave_core() {
-    if IS_SETTLED.replace(false) {
-        OWN.with(|own| own.get().and_then(|readers| readers.cores.as_ref()).map(Cores::restore));
-    }
+    OWN.with(|own| own.get().and_then(|readers| readers.cores.as_ref()).map(unsettle));
+}
+
+fn unsettle(cores: &Cores) {
+    IS_SETTLED.set(false);
+    cores.restore();
 }
 
 impl Poller {
@@ -100,6 +118,7 @@ impl Poller {
             mailbox: CachePadded::default(),
             progress: CachePadded::default(),
             local_requests: CachePadded::default(),
+            uncollected: 0.into(),
         }
     }
 
@@ -121,10 +140,14 @@ impl Poller {
         _ = self.change(State::Polling, State::Evicted) || self.change(State::Waking, State::Evicted);
     }
 
-    /// For a request that came from its core, this many idle rounds after the last.
-    fn note_local(&self, caller: &Caller, idle_rounds: u32) {
+    pub fn uncollected(&self) -> u64 {
+        self.uncollected.load(Relaxed)
+    }
+
+    /// For a request that is supposed to have come from its core.
+    fn note_local(&self, caller: &Caller, spell: &mut Spell) {
         self.local_requests.store(self.local_requests() + 1, Relaxed);
-        if idle_rounds >= LATE_ROUNDS {
+        if std::mem::take(spell).alone >= LATE {
             caller.doubt(doubt::LATE);
         }
     }
@@ -143,7 +166,7 @@ impl Readers {
             return Home::None;
         };
         let caller = self.callers.of(request.pid());
-        let poller_on = |core: Option<usize>| self.pollers.get(core?)?.get().map(Box::as_ref);
+        let poller_on = |core: Option<usize>| self.poller_on(core?);
         let state_on = |core| poller_on(core).map_or(State::Parked, Poller::state);
         caller.doubt(doubt::TIME);
         if state_on(caller.known_core()) == State::Parked {
@@ -162,6 +185,10 @@ impl Readers {
             (State::Parked, _) if core.is_some_and(|core| self.arm(cores, core)) => Home::NotYet,
             _ => Home::None,
         }
+    }
+
+    fn poller_on(&self, core: usize) -> Option<&Poller> {
+        self.pollers.get(core)?.get().map(Box::as_ref)
     }
 
     /// False if that core cannot have a poller.
@@ -201,7 +228,7 @@ impl Readers {
     }
 
     pub(super) fn run_poller(self: Arc<Self>, core: usize, server: &Server) {
-        let (Some(cores), Some(own)) = (&self.cores, self.pollers[core].get()) else { return };
+        let (Some(cores), Some(own)) = (&self.cores, self.poller_on(core)) else { return };
         OWN.with(|readers| _ = readers.set(self.clone()));
         own.thread.get_or_init(|| (thread::current(), gettid()));
         let (mut buffer, mut mail) = (self.new_buffer(), Vec::new());
@@ -209,7 +236,7 @@ impl Readers {
             if own.state() == State::Parked {
                 if IS_SETTLED.get() {
                     thread::park_timeout(STAYS_SETTLED);
-                    (own.state() == State::Parked).then(leave_core);
+                    (own.state() == State::Parked).then(|| unsettle(cores));
                 } else {
                     thread::park();
                 }
@@ -220,12 +247,11 @@ impl Readers {
                 self.poll(cores, own, server, &mut buffer, &mut mail);
             }
             if own.state() != State::Polling {
-                IS_SETTLED.set(false);
-                cores.restore();
+                unsettle(cores);
             }
             self.note_parked(own);
         }
-        leave_core();
+        unsettle(cores);
     }
 
     fn settle(&self, cores: &Cores, own: &Poller) -> bool {
@@ -234,60 +260,83 @@ impl Readers {
 
     /// Returns when it should park.
     fn poll(&self, cores: &Cores, own: &Poller, server: &Server, buffer: &mut [u8], mail: &mut Vec<u8>) {
-        let mut idle_rounds = 0;
-        while idle_rounds < MAX_IDLE_ROUNDS
+        let mut spell = Spell::default();
+        while spell.spun < LONGEST_SPIN
+            && spell.strangers < MAX_STRANGERS
             && own.state() == State::Polling
             && !self.supervisor.bars_pollers()
             && !self.has_ended()
             && self.settle(cores, own)
         {
             own.progress.begin_round();
-            let (mut has_mail, mut is_empty) = (own.mailbox.collect(mail), false);
+            let mut has_mail = own.mailbox.collect(mail);
             let length = if has_mail { None } else { self.read(server, buffer) };
             if let Some(bytes) = length.map(|length| &buffer[..length])
                 && let Some(request) = Request::parse(bytes)
             {
-                let home = self.home_of(server, &request);
-                let mut is_passed = false;
-                match home {
-                    Home::Poller(poller, caller) if poller.core == own.core => {
-                        own.note_local(caller, std::mem::take(&mut idle_rounds));
-                    }
-                    Home::Poller(other, caller) => {
-                        let collect_own = || has_mail = has_mail || own.mailbox.collect(mail);
-                        is_passed = pass(&request, bytes, &other.mailbox, collect_own);
-                        if !is_passed {
-                            caller.doubt(doubt::UNCOLLECTED);
-                        }
-                        idle_rounds += if has_mail { 0 } else { ROUNDS_FOR_ANOTHERS };
-                    }
-                    Home::NotYet => idle_rounds += 1,
-                    Home::None => {
-                        self.sleepers.keep_first();
-                        idle_rounds += ROUNDS_FOR_ANOTHERS;
-                    }
-                }
-                if !is_passed {
+                // Two pollers often have each other's requests.
+                let collect_own = || has_mail = has_mail || own.mailbox.collect(mail);
+                if !self.pass_home(own, server, (&request, bytes), &mut spell, collect_own) {
                     own.progress.serve(server, &request, !has_mail);
                 }
-            } else {
-                is_empty = !has_mail;
             }
             if has_mail && let Some(request) = Request::parse(mail) {
-                own.note_local(self.callers.of(request.pid()), std::mem::take(&mut idle_rounds));
+                own.note_local(self.callers.of(request.pid()), &mut spell);
                 own.progress.serve(server, &request, true);
             }
             own.progress.enter(Phase::Resting);
-            if is_empty {
-                idle_rounds += 1;
-                // Its caller may be in another scheduling group, and the core may have another mount's poller too.
-                thread::yield_now();
+            if length.is_none() && !has_mail {
+                spin(&own.mailbox, &mut spell);
             }
         }
     }
+
+    /// Passes a request to the poller on its caller's core. False if it is still this one's to serve.
+    fn pass_home(
+        &self,
+        own: &Poller,
+        server: &Server,
+        (request, bytes): (&Request, &[u8]),
+        spell: &mut Spell,
+        meanwhile: impl FnMut(),
+    ) -> bool {
+        spell.strangers += 1;
+        match self.home_of(server, request) {
+            Home::Poller(poller, caller) if poller.core == own.core => own.note_local(caller, spell),
+            Home::Poller(other, _) if pass(request, bytes, &other.mailbox, meanwhile) => {
+                return true;
+            }
+            Home::Poller(_, caller) => {
+                own.uncollected.store(own.uncollected() + 1, Relaxed);
+                caller.doubt(doubt::UNCOLLECTED);
+            }
+            Home::NotYet => {}
+            Home::None => self.sleepers.keep_first(),
+        }
+        false
+    }
 }
 
-/// False if the request is still the sender's to serve. Two pollers often have each other's, so it collects its own `meanwhile`.
+/// Returns when there is a reason to read. A poller that read all the time would get to other cores' requests before their own
+/// pollers, which need a context switch first. But a caller on its own core can make a request only by having the core.
+fn spin(mailbox: &Mailbox, spell: &mut Spell) {
+    let began = Instant::now();
+    let mut last = began;
+    while mailbox.is_empty() && last - began < READ_EVERY {
+        // Its caller may be in another scheduling group, and the core may have another mount's poller too.
+        thread::yield_now();
+        let now = Instant::now();
+        let turn = now - std::mem::replace(&mut last, now);
+        spell.spun += turn.min(LOST_CORE);
+        if turn >= LOST_CORE {
+            spell.alone = Duration::ZERO;
+            return;
+        }
+        spell.alone += turn;
+    }
+}
+
+/// False if the request is still the sender's to serve.
 fn pass(request: &Request, bytes: &[u8], to: &Mailbox, mut meanwhile: impl FnMut()) -> bool {
     let (id, began) = (request.request_id(), Instant::now());
     if !to.post(id, bytes) {

@@ -29,6 +29,8 @@ use crate::session::Server;
 const TICK: Duration = Duration::from_millis(1);
 /// For a poller that holds nothing up. Its caller is most likely computing, and will soon be back.
 const PATIENCE_TICKS: u32 = 10;
+/// For one that has answered, but may still hold a lock.
+const TICKS_AT_WORK: u32 = 4;
 /// One that has not got to its core after so many ticks shows that the core is taken.
 const TICKS_TO_WAKE: u32 = 3;
 
@@ -75,9 +77,14 @@ impl Account {
     const MAX_DEBT: i64 = 2048;
     const LONGEST_BAR: Duration = Duration::from_millis(500);
 
+    /// In all its life. A request that is not collected has cost its sender's wait, and is then served from the wrong core.
+    fn earned_by(poller: &Poller) -> i64 {
+        poller.local_requests() as i64 - 2 * poller.uncollected() as i64
+    }
+
     /// Returns for how long to bar the pollers, which grows with the square of the debt.
-    fn settle(&mut self, local_requests: u64, delays: u32) -> Option<Duration> {
-        let gain = local_requests as i64 - Account::COST_OF_A_DELAY * i64::from(delays);
+    fn settle(&mut self, earned: i64, delays: u32) -> Option<Duration> {
+        let gain = earned - Account::COST_OF_A_DELAY * i64::from(delays);
         self.credit = (self.credit + gain).clamp(-Account::MAX_DEBT, Account::MAX_CREDIT);
         (gain < 0 && self.credit < 0).then(|| {
             let share = self.credit as f64 / Account::MAX_DEBT as f64;
@@ -94,7 +101,7 @@ impl Readers {
         let own = &self.supervisor;
         own.thread.get_or_init(thread::current);
         let mut watches = vec![Watch::default(); self.pollers.len()];
-        let (mut account, mut local_requests, mut barred_until) = (Account::default(), 0, None::<Instant>);
+        let (mut account, mut earned, mut barred_until) = (Account::default(), 0, None::<Instant>);
         while !self.has_ended() {
             barred_until.take_if(|until| *until <= Instant::now());
             own.bars_pollers.store(barred_until.is_some(), Relaxed);
@@ -110,8 +117,8 @@ impl Readers {
             let reading =
                 self.pollers().filter(|poller| self.check(poller, &mut watches[poller.core])).count();
             self.sleepers.tick(reading > 0, || self.connection.has_request());
-            let before = std::mem::replace(&mut local_requests, self.local_requests());
-            if let Some(bar) = account.settle(local_requests - before, own.delays.swap(0, Relaxed)) {
+            let before = std::mem::replace(&mut earned, self.pollers().map(Account::earned_by).sum());
+            if let Some(bar) = account.settle(earned - before, own.delays.swap(0, Relaxed)) {
                 barred_until = Some(Instant::now() + bar);
             }
         }
@@ -147,12 +154,13 @@ impl Readers {
         if has_caller || cannot_start {
             self.supervisor.note_delay();
         }
+        let patience = match step.phase() {
+            _ if has_caller || cannot_start => 1,
+            Phase::Working => TICKS_AT_WORK,
+            Phase::Resting | Phase::Sending => PATIENCE_TICKS,
+        };
         // An eviction is repeated for as long as it stalls, since the poller may have undone it by settling.
-        if has_caller
-            || cannot_start
-            || step.phase() == Phase::Working
-            || watch.stalled_ticks >= PATIENCE_TICKS
-        {
+        if watch.stalled_ticks >= patience {
             self.cores.iter().for_each(|cores| poller.evict(cores));
         }
         false
