@@ -14,6 +14,7 @@ import struct
 import subprocess
 import time
 
+from acls import setfacl
 from loans import STRANGER, lend
 from rig import become, case, fails
 
@@ -170,3 +171,11 @@ def another_jobs_open_directory_costs_no_look(cluster, a, b):
         return within(cluster, a, {"stat": reading_calls(folder)["stat"]}, {"stat": (6, 0)})
     finally:
         holding.kill()
+
+
+@case("H280")
+def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
+    """Three directories and the file have a list that lets the caller read, and others write."""
+    folder = others_software(a)
+    setfacl("-R", "-m", f"u:{STRANGER}:rX,g:{STRANGER + 1}:rwX,o::-", a / "home")
+    return within(cluster, a, {"stat": reading_calls(folder)["stat"]}, {"stat": (6, 4)})

@@ -1,6 +1,6 @@
 //! What a thread is walking along a path for, from the system call in which it waits.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+use std::{cell::OnceCell, ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
 
 use libc::*;
 use rankfs_proto::Name;
@@ -66,16 +66,33 @@ impl Purpose {
         };
         (purpose.unwrap_or(Purpose::Unknown), call)
     }
+}
 
-    /// Whether a first look shows that it does no more than pass.
-    pub fn surely_passes(pid: u32) -> bool {
-        SystemCall::at_first_look(pid).is_ok_and(|call| only_passes(call.number))
+/// A first look at a thread's call, which is taken when it is first needed. It must not outlast the thread's request.
+pub struct Glance {
+    thread: u32,
+    call: OnceCell<Option<SystemCall>>,
+}
+
+impl Glance {
+    pub fn at(thread: u32) -> Glance {
+        Glance { thread, call: OnceCell::new() }
+    }
+
+    /// Whether the thread surely does no more than pass.
+    pub fn only_passes(&self) -> bool {
+        self.passing_call().is_some()
     }
 
     /// The same, and that it is not in `access` or `chdir`.
-    pub fn surely_asks_about_no_rights(pid: u32) -> bool {
-        SystemCall::at_first_look(pid)
-            .is_ok_and(|call| only_passes(call.number) && super::intents::rights_wanted_by(call).is_none())
+    pub fn asks_about_no_rights(&self) -> bool {
+        self.passing_call().is_some_and(|call| crate::intents::rights_wanted_by(call).is_none())
+    }
+
+    fn passing_call(&self) -> Option<SystemCall> {
+        self.call
+            .get_or_init(|| SystemCall::at_first_look(self.thread).ok())
+            .filter(|it| only_passes(it.number))
     }
 }
 

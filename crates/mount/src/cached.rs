@@ -19,7 +19,7 @@ use rankfs_net::clock;
 use rankfs_proto::{Attr, Caller, Core, Kind, access::EXECUTE, acl::Which, load::Thread, seal::Seal};
 
 use crate::{
-    callers::{self, Purpose},
+    callers::{self, Glance},
     convert,
     fuse::answer::NO_CACHING,
     serve::Shared,
@@ -106,8 +106,9 @@ impl Shared {
                 self.loans.iter().for_each(|loans| loans.note_request(thread));
             }
             let stored = own.answers[slot_of(id)].as_ref()?;
-            let passes =
-                self.only_passes(caller, stored) && self.needs_no_judging(caller, id, &stored.attr.core);
+            let glance = &Glance::at(thread);
+            let passes = self.only_passes(caller, glance, stored)
+                && self.needs_no_judging(caller, glance, id, &stored.attr.core);
             passes.then(|| shown(&stored.attr))
         })?;
         if has_looked_up {
@@ -156,8 +157,8 @@ impl Shared {
     }
 
     /// It may send a notice, so it comes after all else that could rule an answer out.
-    fn needs_no_judging(&self, caller: &Caller, id: INodeNo, core: &Core) -> bool {
-        !self.needs_judging(id, core) || self.passes_unjudged(caller, id, core)
+    fn needs_no_judging(&self, caller: &Caller, glance: &Glance, id: INodeNo, core: &Core) -> bool {
+        !self.needs_judging(id, core) || self.passes_unjudged(caller, glance, id, core)
     }
 
     /// Brings a directory's answer up to date, and gets its receipts.
@@ -209,7 +210,7 @@ impl Shared {
     ///
     /// A rename or an `rmdir` does need more, and only a look in `/proc` shows one. But that is left out for a caller who could
     /// change nothing here, since its call can only fail.
-    fn only_passes(&self, caller: &Caller, stored: &Stored) -> bool {
+    fn only_passes(&self, caller: &Caller, glance: &Glance, stored: &Stored) -> bool {
         let (thread, dir) = (caller.thread.0, &stored.attr.core);
         let is_open = caller.may(EXECUTE, dir).is_ok();
         let may_write = caller.is_root() || caller.uid == dir.uid || dir.mode & WRITABLE_BY_OTHERS != 0;
@@ -220,8 +221,8 @@ impl Shared {
         }
         match may_write || is_privileged {
             // The kernel would tell `access` that a sealed directory can be written to.
-            true if stored.is_fixed || dir.seal.has_marks() => Purpose::surely_asks_about_no_rights(thread),
-            true => Purpose::surely_passes(thread),
+            true if stored.is_fixed || dir.seal.has_marks() => glance.asks_about_no_rights(),
+            true => glance.only_passes(),
             false => true,
         }
     }
@@ -235,6 +236,7 @@ impl Shared {
         file: Option<FileHandle>,
     ) -> Option<FileAttr> {
         let (kernel, thread) = (&self.kernel, caller.thread.0);
+        let glance = &Glance::at(thread);
         let to_keep =
             |attr: &Attr| self.attr_to_keep(convert::shown(attr.handle.ino), &attr.core, &attr.counts);
         if last.core.kind != Kind::File {
@@ -243,8 +245,8 @@ impl Shared {
             return Some(to_keep(&last));
         } else if is_fixed {
             let may_write = caller.owns(&last.core) || last.core.mode & WRITABLE_BY_OTHERS != 0;
-            let passes = !may_write || Purpose::surely_asks_about_no_rights(thread);
-            return (passes && self.needs_no_judging(caller, id, &last.core)).then(|| shown(&last));
+            let passes = !may_write || glance.asks_about_no_rights();
+            return (passes && self.needs_no_judging(caller, glance, id, &last.core)).then(|| shown(&last));
         }
         let pages = self.page_cache.of(id);
         let _reading = file.map(|_| pages.note_reader_at_the_end(thread));
@@ -256,7 +258,7 @@ impl Shared {
         }
         let passes = match file {
             Some(file) => core.size > 0 && !self.open_files.get(file).ok()?.file.is_unreadable(),
-            None => self.needs_no_judging(caller, id, core),
+            None => self.needs_no_judging(caller, glance, id, core),
         };
         let attr = passes.then(|| self.files.with_own_read(attr, Some(thread)))?;
         Some(match file {

@@ -18,7 +18,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    callers::{self, Check, Purpose},
+    callers::{self, Check, Glance},
     convert,
     fuse::answer::Answer,
     kernel_cache::names::wide_modes::wide_mode,
@@ -57,8 +57,8 @@ impl Shared {
     }
 
     /// For a request that [needs judging](Self::needs_judging). True if it can be answered with the true mode at once.
-    pub fn passes_unjudged(&self, caller: &Caller, id: INodeNo, core: &Core) -> bool {
-        if self.may_be_a_layer() || !self.list_agrees(caller, core) {
+    pub fn passes_unjudged(&self, caller: &Caller, glance: &Glance, id: INodeNo, core: &Core) -> bool {
+        if self.may_be_a_layer() || !self.list_agrees(caller, glance, core) {
             return false;
         } else if wide_mode(core) == core.mode {
             return true;
@@ -70,23 +70,25 @@ impl Shared {
     }
 
     /// Whether the list allows whatever the kernel could let this caller do with no further request.
-    fn list_agrees(&self, caller: &Caller, core: &Core) -> bool {
+    fn list_agrees(&self, caller: &Caller, glance: &Glance, core: &Core) -> bool {
         let thread = caller.thread.0;
         if caller.uid == core.uid || caller.is_root() {
             return caller.uid == core.uid || callers::may_override_modes(thread);
         }
-        let agrees = |caller: &Caller| caller.has_rights(rights_by_mode(caller, core), core);
-        if agrees(caller) {
-            return true;
-        }
-        let Ok(caller) = self.recent_groups.caller(thread, caller.uid, caller.gid) else { return false };
+        // Anything more on these takes a request that is judged by the list, but for `access`.
         let to_look = match core.kind {
-            _ if self.sealed.kernel_decides => return agrees(&caller),
-            Kind::File => READ,
-            Kind::Directory => READ | EXECUTE,
-            _ => return agrees(&caller),
+            _ if self.sealed.kernel_decides => None,
+            Kind::File => Some(READ),
+            Kind::Directory => Some(READ | EXECUTE),
+            _ => None,
         };
-        agrees(&caller) || caller.has_rights(to_look, core) && Purpose::surely_asks_about_no_rights(thread)
+        let agrees = |caller: &Caller| {
+            caller.has_rights(rights_by_mode(caller, core), core)
+                || to_look.is_some_and(|rights| caller.has_rights(rights, core))
+                    && glance.asks_about_no_rights()
+        };
+        agrees(caller)
+            || self.recent_groups.caller(thread, caller.uid, caller.gid).is_ok_and(|it| agrees(&it))
     }
 }
 
@@ -104,7 +106,9 @@ impl Call {
     /// The last thing for a request for attributes that names no opening. It gives the mode to answer with.
     pub async fn judge(&self, id: INodeNo, core: &Core) -> Result<u16> {
         let (mount, thread) = (&*self.mount, self.pid);
-        if !mount.needs_judging(id, core) || mount.passes_unjudged(&self.caller, id, core) {
+        if !mount.needs_judging(id, core)
+            || mount.passes_unjudged(&self.caller, &Glance::at(thread), id, core)
+        {
             return Ok(core.mode);
         }
         Box::pin(async {
@@ -118,7 +122,10 @@ impl Call {
             }
             match Check::of(thread, core.kind).await {
                 Ok(Some(check)) => return self.judge_check(&check, core).map(|()| wide),
-                Err(_) if mount.may_be_a_layer() || !mount.list_agrees(&self.caller, core) => {
+                Err(_)
+                    if mount.may_be_a_layer()
+                        || !mount.list_agrees(&self.caller, &Glance::at(thread), core) =>
+                {
                     return Err(Errno::Denied);
                 }
                 _ if wide == core.mode => {}
