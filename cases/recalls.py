@@ -3,9 +3,10 @@
 import mmap
 import os
 import random
+import signal
 
 from locks import start
-from rig import MIB, case, create
+from rig import MIB, case, create, expected_to_fail
 from stores import read_into_a_mapping_while
 
 PAGE = mmap.PAGESIZE
@@ -71,3 +72,20 @@ def a_direct_read_into_a_mapping_outlives_appends_growth_and_new_readers(cluster
                 assert seen[at] == ord("y")
 
     return read_into_a_mapping_while(cluster, a, b, change)
+
+
+@case("B2401")
+def a_direct_read_into_a_mapping_outlives_a_takeover_after_its_own_nodes_write(cluster, a, b):
+    def write_and_take_over():
+        os.pwrite(file := os.open(a / "output", os.O_WRONLY), b"x", MIB // 4), os.fsync(file)
+        os.kill(holder, signal.SIGKILL), (a / "later").mkdir()
+        os.close(os.open(a / "output", os.O_RDONLY))
+
+    holder = cluster.status()["ranks"][0]["pid"]
+    return read_into_a_mapping_while(cluster, a, b, write_and_take_over)
+
+
+@case("B44")
+@expected_to_fail
+def a_direct_read_into_a_mapping_outlives_a_cut_beyond_it(cluster, a, b):
+    return read_into_a_mapping_while(cluster, a, b, lambda: os.truncate(b / "output", MIB // 4))

@@ -500,6 +500,7 @@ impl ClientMachine {
                 }
             }
             ToClient::Reply { id, outcome, early, cacheable, directory, hurried } => {
+                self.note_own_version(rank, &outcome);
                 self.learn_from_reply(rank, id, &outcome, cacheable, directory);
                 self.on_reply(rank, id, outcome, early, hurried);
                 self.trim_cache();

@@ -19,7 +19,8 @@ use std::{
 };
 
 use rankfs_proto::{
-    Core, Handle, Ino, Instant, RankId, mark,
+    Attr, Core, Handle, Ino, Instant, RankId, mark,
+    ops::Outcome,
     probe::Breach,
     session::{MAX_RESOURCES, RangeRecall, RecallNo, ToRank},
 };
@@ -69,7 +70,9 @@ pub(super) struct PageLeases {
     asked_for: BTreeMap<Ino, Meanwhile>,
     /// The unanswered recalls of the leases that are partial. No list is empty.
     ranges: BTreeMap<Ino, Vec<RangeRecall>>,
-    /// The leases that were partial when they were last granted, and so have missed no change.
+    /// The version that this client's own last change of a file left, if all the pages that it had then were right.
+    own_versions: BTreeMap<Ino, u64>,
+    /// The leases that are known to have missed no change when they were last granted.
     unbroken: BTreeSet<Ino>,
     /// Other clients' recalls that this one's changes have passed.
     pub passed: BTreeSet<(Ino, RankId, RecallNo)>,
@@ -256,6 +259,7 @@ impl ClientMachine {
         self.env.pages.owed.remove(&file);
         self.env.pages.ranges.remove(&file);
         self.env.pages.unbroken.remove(&file);
+        self.env.pages.own_versions.remove(&file);
         let (lease, recaller) =
             (self.env.pages.leases.remove(&file), self.env.pages.size_recalls.remove(&file));
         if let (Some((rank, State::Held)), None) = (lease, recaller)
@@ -273,6 +277,7 @@ impl ClientMachine {
     pub fn keep_only_size(&mut self, file: Ino, out: &mut Out) {
         let Some((rank, state)) = self.env.pages.leases.get_mut(&file) else { return };
         *state = State::OnlySize;
+        self.env.pages.own_versions.remove(&file);
         self.env.pages.ranges.remove(&file);
         if !self.env.pages.size_recalls.contains_key(&file) {
             self.env.pages.owed.remove(&file);
@@ -304,6 +309,18 @@ impl ClientMachine {
         core
     }
 
+    /// For the reply to a change. Otherwise a node's own writes would cost it all its pages at the next takeover.
+    pub(super) fn note_own_version(&mut self, rank: RankId, outcome: &Outcome) {
+        if let Outcome::Node(Attr { handle: Handle { ino: file, .. }, core, .. }) = outcome
+            && let Some(&(lessor, State::Held | State::Partial)) = self.env.pages.leases.get(file)
+            && lessor == rank
+            && !self.are_pages_recalled(*file)
+            && !self.env.pages.asked_for.contains_key(file)
+        {
+            self.env.pages.own_versions.insert(*file, core.version);
+        }
+    }
+
     /// For the end of a query, whose last answer came from `rank`.
     pub(super) fn finish_page_lease(
         &mut self,
@@ -313,10 +330,14 @@ impl ClientMachine {
         result: Result<Value>,
     ) {
         let Meanwhile { recalls, is_refused } = self.env.pages.asked_for.remove(&file).unwrap_or_default();
+        let own_version = self.env.pages.own_versions.get(&file).copied();
         if result.is_ok() && !is_refused && self.env.config.snapshot.is_none() {
             let is_recalled = self.env.pages.ranges.contains_key(&file);
             let older = self.env.pages.leases.insert(file, (rank, State::Held));
-            if older == Some((rank, State::Partial)) {
+            let is_as_left = matches!(&result, Ok(Value::Core(core)) if Some(core.version) == own_version);
+            if older == Some((rank, State::Partial))
+                || (is_as_left && matches!(older, Some((_, State::Doubted))))
+            {
                 self.env.pages.unbroken.insert(file);
             }
             // The owner had not heard of that recall when it asked.
@@ -382,6 +403,7 @@ impl ClientMachine {
     pub(super) fn on_pages_refused(&mut self, file: Ino) {
         self.env.pages.asked_for.entry(file).and_modify(|meanwhile| meanwhile.is_refused = true);
         self.env.pages.unbroken.remove(&file);
+        self.env.pages.own_versions.remove(&file);
         if !self.are_pages_recalled(file) {
             self.env.pages.leases.remove(&file);
         }
