@@ -1,6 +1,6 @@
 # B12. Appends of under 1 MiB are torn
 
-State: open
+State: partly mended
 
 **How it showed.** Another node's records came inside a `write` of 1,047,576 bytes, and inside a `writev` of 30 KB in 300 buffers.
 
@@ -37,3 +37,5 @@ That tester's two cases now guard against such a wait: `unseen_appends_do_not_wa
 Two other rules were weighed, and not built. Refusing the rest of the call gives a short count, after which the program writes the rest, and the file is torn just the same. Waiting only while no fill of that file waits would avoid this circle, but any reader of the log would end the wait, and two nodes could still close a circle through two files.
 
 **What is left.** The first part must be committed when it comes, since it may be the last. If the rest never comes, others must either wait for ever or go on, so some bound has to stay. `an_unseen_append_that_stalls_stays_whole` is expected to fail. Nothing was tried for a takeover.
+
+**Larger requests** end it where the kernel allows them ([479](479-checking-the-proofs-about-pages.md)). Elsewhere the proof stands.

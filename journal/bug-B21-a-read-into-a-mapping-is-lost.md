@@ -1,6 +1,6 @@
 # B21. A `read` into a shared mapping is lost if its pages are dropped meanwhile
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md), though `O_DIRECT` always had it. A worker read its input straight into the
 mapped output, while another process mapped that too. Whole pages stayed zeros.
@@ -47,3 +47,5 @@ No page is dropped for the bound of 256 MiB any more. See B44.
 Nor is any dropped for a `rename`, `link` or `touch` before Linux 6.16. What stays open is the drop for another node's change, by B44's proof and with its case.
 
 `a_direct_read_of_the_same_mount_into_a_mapping_outlives_anothers_change` is expected to fail. [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+**Recalls of ranges** ([477](477-a-recall-names-ranges.md)) spare every page that has not changed, and that case now passes. What is left is B44's.

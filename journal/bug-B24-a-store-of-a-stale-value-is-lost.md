@@ -1,6 +1,6 @@
 # B24. A store of the value that a stale page already has is lost
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B2](bug-B2-write-back-commits-whole-pages.md). One node had a flag mapped, and another set it and synced. With no lock or
 `open` between, the first cleared it and synced. It stayed set.
@@ -52,3 +52,5 @@ Failing the write-back of every page that has been stale would report it. But it
 But so it did with no fault in 8 of 8 rounds of the race `stores`, whose nodes store to different bytes and lose nothing. The two send the same requests, so no narrower test can tell them apart. The bug stays open.
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+**Recalls of ranges** ([477](477-a-recall-names-ranges.md)) end the loss between live nodes, within one page too. The proof above missed that a sync can wait where a write-back cannot. The cases in `cases/recalls.py` show it. What is left is a node that is writing a page back while its whole file is recalled, or while the other's store is followed by no sync or `close`, and a silent node through a takeover.

@@ -1,6 +1,6 @@
 # B250. LMDB, and SQLite in WAL mode, lose commits between nodes
 
-State: open
+State: a limit of FUSE
 
 **How it showed.** Two nodes committed to one LMDB strictly in turn, and 9 of 20 commits vanished. SQLite gave "disk I/O error" and "malformed".
 
@@ -26,3 +26,5 @@ A tester, which is a model, then renamed a region away. That is refused too (`a_
 So a rule that refuses the first refuses nodes that fill one array, which is promised to work. `an_unknown_program_loses_counts_in_shared_memory` is expected to fail.
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.

@@ -1,6 +1,6 @@
 # B380. A read that waits in vain for a smaller size shows zeros
 
-State: open
+State: a limit of FUSE
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). Four readers opened a file with no holes, and another node then kept lengthening and cutting it. With no fault, up to 2 of 128 plain reads had zeros, and 29 of 2,617 when the readers' node appended too.
 The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Each such read had taken over a second.
@@ -23,3 +23,5 @@ One guess was that the fence gives up after a second, while a touch has yet to c
 
 **What stays open, and why.** `a_read_fails_if_its_node_cannot_take_the_smaller_size` is expected to fail. It needs no silent node: a read waits a second for the store, its own node truncates the file, and another then shortens it further. All three of the kernel's ways to a smaller size are then barred until the page is unlocked ([200](200-a-truncation-locks-the-file-on-every-node.md)).
 An answer unlocks it with zeros for bytes that the file no longer has, and an error is passed to the reader after one more try. The mount chooses the error. Only reading round the cache avoids the choice, and that loses data with no fault (B21, B44).
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.

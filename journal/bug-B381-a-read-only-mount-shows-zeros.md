@@ -1,6 +1,6 @@
 # B381. A read-only mount shows zeros beside truncations
 
-State: partly mended
+State: mended
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). In the test of [B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md), 73 of 2,209 reads on a read-only mount had zeros, with no wait. So had 8 of 2,331 on a mount in a process namespace of its own.
 
@@ -19,3 +19,5 @@ State: partly mended
 **Read-only mounts use the cache again** ([201](201-what-a-stream-costs-a-mount.md)). No write can hold a page there, so a larger size now waits for the look-up's cut for as long as for a late helper. None of 52,000 such reads had zeros, 18,000 of them beside seeks.
 
 `a_read_only_mount_shows_no_zeros_while_its_helper_is_stopped` is expected to fail. It takes a minute, and is run by hand.
+
+**A late helper is waited for.** The fill gave up on it after 30 s, and answered with zeros. That errand needs no lock which a reader has, so the fill now waits. Its case fails on `bec01b4e`, and passes after the 100 s for which it stops the helper. A mount that is detached has no helper to wait for, and has B380's rest.

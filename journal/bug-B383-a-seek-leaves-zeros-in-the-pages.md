@@ -18,3 +18,5 @@ The mount also took the kernel's size for the smallest that had been offered, an
 **Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the size is lowered before a seek can learn of the truncation, so a look-up is needed only on a node that has missed the recall.
 
 `only_the_helpers_look_up_may_lower_the_size_of_a_file_that_is_being_read` tests the rule in CI. The race stays by hand, since Linux itself can show zeros in it.
+
+Its rest could not be staged ([479](479-checking-the-proofs-about-pages.md)).

@@ -1,6 +1,6 @@
 # B44. An `O_DIRECT` read from another file system into a shared mapping can be lost
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A job read a local scratch file with `O_DIRECT`, straight into its mapped
 output, while another process kept mapping that. From 128 to 320 KiB of 32 MiB stayed zeros.
@@ -53,3 +53,6 @@ A later request would be no such marker, since another thread may read it. The f
 **What stays open** is the drop for another node's change, by the proof above, and those of a mount whose helper cannot open the file.
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+**Recalls of ranges** ([477](477-a-recall-names-ranges.md)) spare every page that has not changed, and its case passes as `a_direct_read_into_a_mapping_outlives_anothers_change`. No page is dropped for the bound any more, even if the helper cannot open the file.
+What is left is a change of the very page, where ext4 loses the read too, and the recalls of a whole file that 477 lists. The kernel itself drops all pages for a smaller size, so `a_direct_read_into_a_mapping_outlives_a_cut_beyond_it` is expected to fail.

@@ -1,6 +1,6 @@
 # B45. `read` and `write` give EFAULT for memory that cannot be pinned
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A `read` into the memory of `memfd_secret`, and a `write` from it, gave EFAULT.
 Memory that a device's driver maps should fare the same, which was not tried. So does a `read` at the end of a file whose buffer is bad, where a disk returns 0.
@@ -26,3 +26,5 @@ Openings that only read or only write would have had to go the same way, which i
 **Checked in the kernel's source.** `fuse_get_user_pages` calls `iov_iter_extract_pages` while it builds the request.
 
 **Why that stays.** The error comes before any byte has moved. Sending a changing file's readers through the cache would make them and its writer up to ten times slower ([200](200-a-truncation-locks-the-file-on-every-node.md)), and would give the logs that are most at risk what FUSE forces there.
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.

@@ -1,6 +1,6 @@
 # B5. Appends by `RWF_APPEND` overwrite each other
 
-State: open
+State: a limit of FUSE
 
 **How it showed.** Two mounts appended with `pwritev2` and synced each line. Three of six were lost.
 
@@ -48,3 +48,5 @@ Three more cases fail on `938540b6`: `an_append_whose_flag_is_unknown_overwrites
 **What a tester of that mend left standing**. An unknown caller's append by flag lands at the old end if another node has only put a hole there, and that node may then fill its region. Refusing it would fail every node that fills its own region of a shared file, which sends the same request. `an_unseen_append_by_flag_lands_in_another_nodes_hole` is expected to fail. And such an append through the cache can return a short count at a page's end, with another node's record after it.
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.

@@ -1,6 +1,6 @@
 # B6. Reads that follow a growing log show zeros
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** With no fault, over 1% of such reads had zeros, and with `O_DIRECT` too.
 
@@ -46,3 +46,5 @@ CI now runs `followers_of_a_log_read_zeros`. With the planted breach `CachedRead
 **Its case does not fail by chance.** It was thought to, on a node that stalls. But growth waits for the sweep with no timer. Six runs of 40 s at a load of 100 had no zero and no error in 25,014 reads. In four of them either mount or a follower was stopped again and again, for up to 2.2 s.
 
 `followers_by_splice_get_no_zeros` is expected to fail, and is run by hand. **It has never been seen to:** what is left is known only from the kernel's source.
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.

@@ -1,6 +1,6 @@
 # B8. A read beside a truncation shows zeros
 
-State: partly mended
+State: closed: the rest is no wrong answer
 
 **How it showed.** A file with no holes was written and cut back again and again. Readers on both mounts got zeros.
 
@@ -21,3 +21,5 @@ two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 
 Since [200](200-a-truncation-locks-the-file-on-every-node.md), the last two need a node that has missed the recall.
 
 `a_read_beside_a_fault_and_two_truncations_shows_no_zeros` stages what is left, and is expected to fail. The reader must wake before the size is lowered, so some runs pass.
+
+**Closed** in [479](479-checking-the-proofs-about-pages.md), with the evidence.

@@ -1,6 +1,6 @@
 # B88. The position after an append is not the end of the caller's record
 
-State: partly mended
+State: a limit of FUSE
 
 **How it showed.** Beside another appender, about a third of the positions that the C library gave after `O_APPEND` writes were too high. An empty append moved the position too.
 Through a mount the position is too low: it was 6 where the record ended at 16, since another node had appended before it.
@@ -27,3 +27,5 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 
 **`ulimit -f` goes by the same size.** A tester (a model) had a job killed by SIGXFSZ although another node kept emptying its log. The kernel does that before it sends a request, so no mount that is paused or cut off could prevent it.
 Recalling the size from appenders, as from readers, would narrow it to those, and was not built. `a_log_that_another_node_empties_stays_within_the_limit_on_a_files_size` is expected to fail.
+
+[479](479-checking-the-proofs-about-pages.md) checks the proof.
