@@ -91,7 +91,7 @@ A rank's one thread was busy for 50% of the time, and for 71% flat out. On avera
 | Another client's cache | 94 | 2% | 2% |
 | A cold read | 84 | 2% | 1% |
 
-**So the machines mostly waited: for packets, and for writes in a row.** Nothing was short of cores or of disk.
+**So the machines mostly waited: for packets, and for writes in a row.** Nothing was short of cores or of disk. The memory of three holders that I looked at rose to between 1.5 and 1.8 GiB within six minutes, and stayed there for the other twenty.
 
 ## More load, until it broke
 The generators' build had no LTO. The first four rows are one run with the balancer on. The last two have `--spread`, and no imported files.
@@ -106,7 +106,7 @@ The generators' build had no LTO. The first four rows are one run with the balan
 | 28, 18,000 | 1,000,000 | 630,700 | 241,500 | 331,300 | 27 | 721 | 12.7 |
 
 **The fifth row is a collapse, and it looks like G630.** The logs name rank 11 in all the commonest kinds of call of over 20 s: first "nor sent anything else", and then "it cannot connect". Its host was taking 4 of its 8 cores, and it had 13,000 connections.
-It sent 10,000 packets again each second, and served 5,500 requests. The load was then stopped, **and the collapse went on for 25 s more,** with 2,700 served a second while its thread was a quarter busy.
+It sent 10,000 packets again each second, and served 5,500 requests. The load was then stopped, **and the collapse went on for 25 s more,** with 2,700 served a second while its thread was a quarter busy. [Journal 463](463-a-link-that-collapses.md) follows that up.
 
 At the end of the last row, rank 0's holder was deposed though no fault had been made. I had not fetched the monitors' logs of that run, so the cause is not known.
 

@@ -1,14 +1,15 @@
 # G630. At full size, some calls wait for most of a minute with no fault
 
-State: open. Two attempts to reproduce it have failed
+State: open. Its symptom has been reproduced, and has a cause
 
 **How it shows.** 12,000 clients offered 250,000 requests a second on 79 virtual machines, and the balancer split the busy subtrees. The longest waits grew from 3 s to 47 s in ten minutes, while no rank was over 60% busy. No answer was wrong.
 
 **Found by.** [The run at full size](315-the-final-run-at-full-size.md).
 
-**Cause.** Not known.
+**Cause.** Probably a holder's link that was overfull, and then stayed so. That run had no logs, so this is not proved of it.
+[The next run](462-where-the-time-goes-at-full-size.md) had the same load and no mend, and its longest wait was 8.4 s. But with 18,000 clients and four times the rate, calls to one holder waited 50 s while its thread was a third busy. [Journal 463](463-a-link-that-collapses.md) shows that on one machine, with what was tried.
 
-**Lead.** After a split, most links of a reference cross ranks. A stream of those may starve a change that waits for that file's count. Lost packets and stolen cores are the other suspects.
+**The first lead.** After a split, most links of a reference cross ranks. A stream of those may starve a change that waits for that file's count. Lost packets and stolen cores are the other suspects.
 
 **Tried on one machine.** `bench kestrel` ran with six ranks on four busy cores, with the balancer on and caches of 1 MB for 200,000 files a rank. A relay in user space delayed each packet by 2 ms and dropped one in 500. `rankfs blocked` was read every 5 s. One run each:
 
@@ -27,6 +28,6 @@ So those waits were the network's. The run at full size also went through tunnel
 In 300 s, the longest wait of each ten seconds was 42 to 62 ms after the split, and did not grow. With one trip in 200 delayed by up to 200 ms, it was 0.35 to 0.74 s.
 
 **Test.** `splits::no_call_waits_for_long_after_a_split` bounds every wait by 5 s over 40 s, and `waits_do_not_grow_in_the_minutes_after_a_split` does so for the runs above, by hand. **Both pass, and neither has ever failed, so they do not show this bug or its end.**
-They would catch a protocol that starves a call after a split. They have a three-hundredth of the nodes, four ranks, warm caches, no crowded rank that lets sessions rest, no TCP, no Ceph, no stolen cores and no fault. No test is expected to fail, since nothing here makes it fail.
+They would catch a protocol that starves a call after a split. They have a three-hundredth of the nodes, four ranks, warm caches, no crowded rank that lets sessions rest, no TCP, no Ceph, no stolen cores and no fault. No case is expected to fail: the collapse needs network namespaces and over a minute, and journal 463 has the command.
 
 **Cost.** None, since nothing was changed.
