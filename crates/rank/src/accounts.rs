@@ -87,6 +87,8 @@ impl Tenant {
     /// Every node may start an environment at once. Other jobs should wait behind one share for that, and not behind
     /// a turn for each node.
     pub const SEALED_READERS: Tenant = Tenant(1);
+    /// A long listing would otherwise wait behind every session for each page, and be slower than a busy directory grows.
+    pub const LISTERS: Tenant = Tenant(2);
 
     pub fn of(identity: &Identity) -> Tenant {
         if identity.is_limited() { Tenant(xxh3_64(identity.name.as_bytes())) } else { Tenant::default() }

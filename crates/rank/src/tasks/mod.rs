@@ -139,6 +139,11 @@ impl Tasks {
             {
                 Class::Sessions(Tenant::SEALED_READERS, Some((*session, caller.uid)))
             }
+            Goal::Query(QueryTask { session, caller, query: Query::List { after, .. }, .. })
+                if !after.is_empty() && !task.tenant.is_limited() =>
+            {
+                Class::Sessions(Tenant::LISTERS, Some((*session, caller.uid)))
+            }
             Goal::Query(QueryTask { session, caller, .. })
             | Goal::Change(ChangeTask { session, request: Request { caller, .. }, .. }) => {
                 Class::Sessions(task.tenant, Some((*session, caller.uid)))
@@ -229,5 +234,44 @@ impl Tasks {
 
     pub fn parked(&self) -> impl Iterator<Item = (Wait, &Task)> {
         self.parked.iter().flat_map(|(&wait, tasks)| tasks.iter().map(move |task| (wait, task)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rankfs_proto::{Caller, Identity, Ino, Name, Role, machine::Conn};
+
+    use super::*;
+    use crate::accounts::{Accounts, Cost};
+
+    #[test]
+    fn a_long_listings_next_page_does_not_wait_for_every_other_session() {
+        let (mut tasks, mut accounts) = (Tasks::default(), Accounts::new(<_>::default()));
+        let identity = Arc::new(Identity::unrestricted(Role::Client, "node"));
+        let page = |after| Query::List { dir: Ino::ROOT, after: Name::new(after), limit: 1024, attrs: false };
+        for (session, query) in (0..).zip((0..1000).map(|_| page("")).chain([page("m")])) {
+            let account = accounts.open("node");
+            let query = QueryTask {
+                session,
+                conn: Conn::Dialed(0),
+                identity: identity.clone(),
+                id: 0,
+                place: 0,
+                caller: Caller::root(),
+                query,
+                snapshot: None,
+                met_lock_at: None,
+                charge: accounts.charge_request(&account, Cost::of_query(0), 0).unwrap(),
+            };
+            tasks.spawn(Now::default(), Tenant::default(), Goal::Query(query));
+        }
+        let place = (1..).find(|done| {
+            let task = tasks.pop(true).unwrap();
+            tasks.charge(done * 10);
+            matches!(task.goal, Goal::Query(QueryTask { session: 1000, .. }))
+        });
+        assert!(place < Some(100), "it came at place {place:?}");
     }
 }
