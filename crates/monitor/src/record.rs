@@ -268,8 +268,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_by_name() {
-        let mut bytes = [MAP_MAGIC.as_slice(), &8u16.to_le_bytes()].concat();
+        let mut bytes = [MAP_MAGIC.as_slice(), &(MAP_FORMAT + 1).to_le_bytes()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        assert!(Record::decode(&bytes).unwrap_err().contains("format 8"));
+        assert!(Record::decode(&bytes).unwrap_err().contains(&format!("format {},", MAP_FORMAT + 1)));
     }
 }
