@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import itertools
 import mmap
 import multiprocessing
@@ -144,6 +145,22 @@ def a_reader_keeps_its_pages_if_the_keeper_is_killed_too(cluster, a, b):
     await_end_of_connection(mount)
     read = outcome(os.pread, file, 3, 0)
     return read != "ok", f"a read gave: {read}"
+
+
+@case("A1014")
+def a_killed_mounts_pages_go_though_a_lease_keeps_others_from_opening_the_file(cluster, a, b):
+    (b / "f").write_bytes(b"old" * PAGE)
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    mapping = mmap.mmap(file := create(a / "f"), 0)
+    assert mapping[:3] == os.pread(file, 3, 0) == b"old"
+    staged(soon(lambda: not fails(fcntl.fcntl, file, fcntl.F_SETLEASE, fcntl.F_WRLCK), 10), "it got a lease")
+    await_end_of_connection(cluster.mounts[a])
+    (load := start(lambda: mapping[0])).join(60)
+    read = outcome(os.pread, file, 3, 0)
+    return (
+        read != "ok" and load.exitcode == -signal.SIGBUS,
+        f"a read gave: {read}, and a load ended with {load.exitcode}",
+    )
 
 
 @case("G2460")

@@ -12,7 +12,7 @@ State: mended, unless the keeper is killed with the mount. That rest has a proof
 
 If the mount is killed, its [keeper](492-a-keeper-outlives-the-mount.md) drops the pages of open files before it ends the connection. That is within 44 s, and an eviction for silence takes 45.
 
-**What is left.** A mount that is killed along with its keeper, or after `umount -f`. A mapped page goes only by a notice or an `open`, and the kernel takes neither once the connection has ended. A file on which a job has a lease for writing cannot be opened, and keeps its pages. Nor do the pages go while the keeper still holds a job, so an eviction by hand can come up to 2.1 s sooner, or 34 s on a slow link.
+**What is left.** A mount that is killed along with its keeper, or after `umount -f`. A mapped page goes only by a notice or an `open`, and the kernel takes neither once the connection has ended. A file on which a job has a lease for writing cannot be opened, as a tester (a model) found. The kernel is told that such a file is empty, so a `read` that is under way just then can end early. Nor do the pages go while the keeper still holds a job, so an eviction by hand can come up to 2.1 s sooner, or 34 s on a slow link.
 
 **Tried and failed.** With `FUSE_AUTO_INVAL_DATA` each `read` first asks for the attributes, and so fails once the mount has gone ([the patch](bug-A1014-each-read-asks.patch)). The case then passed.
 But the kernel also drops a file's pages whenever its mtime moves, and `a_direct_read_into_a_mapping_outlives_a_link_and_a_touch` lost all 256 KiB on one node with no fault. That is worse than old bytes for a job whose every write fails. Nor could it help a mapping, whose loads ask nobody.

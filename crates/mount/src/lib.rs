@@ -133,7 +133,7 @@ impl Mount {
         let kernel_checks_acls = options.kernel_checks_acls(top.as_ref().map(|top| &top.core));
         let shared =
             Arc::new(Shared::new(client, root, path.to_owned(), options, sealed, kernel_checks_acls));
-        let keeper = Keeper::start().map_err(Error::Keeper)?;
+        let keeper = Keeper::start(options.keeper.clone()).map_err(Error::Keeper)?;
         shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
         shared.open_files.list_in(keeper.ledger.clone());
         shared.hold_what_the_kernel_has(root);

@@ -20,6 +20,8 @@ pub struct Atimes {
 pub struct Options {
     /// What the mount table shows as the device.
     pub source: String,
+    /// The program to run as the mount's keeper, which is this one unless that has no [`KEEPER_COMMAND`](crate::KEEPER_COMMAND).
+    pub keeper: std::path::PathBuf,
     /// The directory of the file system that appears at the mount point.
     pub root: String,
     // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. Turn it on to
@@ -69,6 +71,7 @@ impl Options {
     pub fn new(source: String) -> Options {
         Options {
             source,
+            keeper: "/proc/self/exe".into(),
             root: "/".to_owned(),
             allow_other: false,
             sealed: false,

@@ -77,15 +77,15 @@ struct Charge {
 
 impl Keeper {
     /// Call it before mounting, so that the program is loaded with no look at a mount that nobody serves yet.
-    pub fn start() -> io::Result<Keeper> {
+    pub fn start(program: PathBuf) -> io::Result<Keeper> {
         let keeper = Keeper { ledger: Arc::new(Ledger::new()?), link: Arc::default() };
         let (ledger, link, (tell, started)) = (keeper.ledger.clone(), keeper.link.clone(), mpsc::channel());
         thread::Builder::new().name("keeper".into()).spawn(move || {
             ledger.show_life();
-            match replace(&link, &ledger) {
+            match replace(&program, &link, &ledger) {
                 Ok(child) => {
                     _ = tell.send(Ok(()));
-                    supervise(child, &link, &ledger)
+                    supervise(child, &program, &link, &ledger)
                 }
                 Err(error) => _ = tell.send(Err(error)),
             }
@@ -114,13 +114,13 @@ impl Keeper {
 }
 
 /// It never returns, since the end of this thread is what tells the keeper of the mount's.
-fn supervise(mut child: Child, link: &Mutex<Link>, ledger: &Ledger) -> ! {
+fn supervise(mut child: Child, program: &Path, link: &Mutex<Link>, ledger: &Ledger) -> ! {
     loop {
         _ = child
             .wait()
             .inspect(|status| tracing::warn!("the keeper has ended with {status}: starting another"));
         child = loop {
-            match replace(link, ledger) {
+            match replace(program, link, ledger) {
                 Ok(child) => break child,
                 Err(error) => tracing::warn!("cannot start a keeper: {error}"),
             }
@@ -129,10 +129,10 @@ fn supervise(mut child: Child, link: &Mutex<Link>, ledger: &Ledger) -> ! {
     }
 }
 
-fn replace(link: &Mutex<Link>, ledger: &Ledger) -> io::Result<Child> {
+fn replace(program: &Path, link: &Mutex<Link>, ledger: &Ledger) -> io::Result<Child> {
     let (mut ours, theirs) = UnixStream::pair()?;
     // A group of its own spares it the signals that are meant for the mount's.
-    let mut child = Command::new("/proc/self/exe")
+    let mut child = Command::new(program)
         .arg0("rankfs")
         .arg(KEEPER_COMMAND)
         .current_dir("/")

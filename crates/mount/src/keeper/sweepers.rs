@@ -15,7 +15,7 @@ use rankfs_fuse::{
     Encoded, Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, Notifier, Opcode, Request,
 };
 use rustix::{
-    fs::{Mode, OFlags, openat},
+    fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx},
     process::{Pid, Signal, WaitOptions, kill_process, waitpid},
 };
 
@@ -25,6 +25,10 @@ use crate::fuse::{answer::GENERATION, attach::mount_nowhere};
 const COUNT: usize = 4;
 /// In the mount's top, before a node id.
 const NAME: &str = ".rankfs-swept-";
+/// The same for a look-up that tells the kernel that the file is empty.
+const EMPTYING_NAME: &str = ".rankfs-emptied-";
+/// The kernel drops that answer if a job has touched the inode meanwhile.
+const TRIES_TO_EMPTY: usize = 1000;
 
 /// How the file system can be mounted once more. Its own paths may be gone, or in other namespaces.
 pub enum Source<'a> {
@@ -70,8 +74,11 @@ impl Sweepers {
         let unheeded = |id| kernel.inval_inode(id, -1, 0).ok().map(|()| any_attributes(id));
         Some(match request.opcode() {
             Opcode::Lookup => {
-                let id = INodeNo(request.name()?.to_str()?.strip_prefix(NAME)?.parse().ok()?);
-                Encoded::entry(&Duration::ZERO, &Duration::ZERO, &unheeded(id)?, GENERATION)
+                let id_after =
+                    |prefix| request.name()?.to_str()?.strip_prefix(prefix)?.parse().ok().map(INodeNo);
+                let attributes =
+                    id_after(EMPTYING_NAME).map(any_attributes).or_else(|| unheeded(id_after(NAME)?))?;
+                Encoded::entry(&Duration::ZERO, &Duration::ZERO, &attributes, GENERATION)
             }
             Opcode::Getattr => Encoded::attr(&Duration::ZERO, &unheeded(request.node())?),
             Opcode::Getxattr => Encoded::error(Errno::ENODATA),
@@ -102,10 +109,21 @@ fn sweep(files: &[u64], source: &Source) -> io::Result<()> {
             top
         }
     };
-    // One that has been closed meanwhile needs no sweep, and a lease must not hold up the rest.
     let how = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW;
-    files.iter().for_each(|node| _ = openat(&top, format!("{NAME}{node}"), how, Mode::empty()));
+    for node in files {
+        if openat(&top, format!("{NAME}{node}"), how, Mode::empty()).is_err() {
+            empty(&top, *node);
+        }
+    }
     Ok(())
+}
+
+/// For a file that cannot be opened, as when a job has a lease on it. This is second best: later reads ask for the size and fail,
+/// but one that is under way can find the file's end early.
+fn empty(top: &OwnedFd, node: u64) {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    let look_up = || statx(top, format!("{EMPTYING_NAME}{node}"), flags, StatxFlags::SIZE);
+    (0..TRIES_TO_EMPTY).all(|_| look_up().is_ok_and(|found| found.stx_size > 0));
 }
 
 /// And but for the standard streams.

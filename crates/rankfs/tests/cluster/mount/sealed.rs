@@ -262,7 +262,7 @@ fn a_confined_mount_can_read_a_sealed_file_long_after_its_look_up() {
         (cd a/one/env/many; seq 2200 | xargs touch); $RANKFS seal a/one/env
         $RANKFS credential issue tenant --path /one");
     let (path, mut options) = (mounts.cluster.scratch().join("confined"), Options::new("tenant".into()));
-    options.root = "/one".into();
+    (options.root, options.keeper) = ("/one".into(), crate::harness::BINARY.into());
     // The mount runs here, since only so can its client's memory for tokens be made small.
     let forgetful = rankfs_client::Options { cache_entries: 1024, ..Default::default() };
     let client =
