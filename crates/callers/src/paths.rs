@@ -9,8 +9,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use futures::future::join_all;
-
 use super::{SystemCall, files};
 use crate::files::spawn_blocking;
 
@@ -38,8 +36,8 @@ pub async fn may_be_renaming(pid: u32, old: &[u8], new: &[u8]) -> bool {
         Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => (arguments[1], arguments[3]),
         Some(_) => return false,
     };
-    path_at(pid, source).await.is_none_or(|path| ends_with(&path, old))
-        && path_at(pid, target).await.is_none_or(|path| ends_with(&path, new))
+    let [source, target] = paths_at(pid, [source, target]).await;
+    source.is_none_or(|path| ends_with(&path, old)) && target.is_none_or(|path| ends_with(&path, new))
 }
 
 /// The last name of a path, and how another process can reach the directory before it.
@@ -80,7 +78,7 @@ pub async fn climbs(pid: u32) -> bool {
 /// How often the one that has most has that.
 pub async fn levels_climbed(pid: u32) -> usize {
     let Some((_, arguments)) = call_of(pid).await else { return 0 };
-    let paths = join_all(arguments[..4].iter().map(|&address| path_at(pid, address))).await;
+    let paths = paths_at(pid, [arguments[0], arguments[1], arguments[2], arguments[3]]).await;
     let levels = |path: &Vec<u8>| path.split(|&byte| byte == b'/').filter(|name| name == b"..").count();
     paths.iter().flatten().map(levels).max().unwrap_or(0)
 }
@@ -106,11 +104,21 @@ async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 6])> {
 }
 
 pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
+    let [path] = paths_at(pid, [address]).await;
+    path
+}
+
+/// A read of another's memory can wait for a page, so it takes a thread. One hand-over to that serves for them all.
+pub(super) async fn paths_at<const N: usize>(pid: u32, addresses: [u64; N]) -> [Option<Vec<u8>>; N] {
     let read = move || {
-        // The read ends early at memory that is not there.
-        let mut bytes = vec![0; libc::PATH_MAX as usize];
-        File::open(files::path(pid, "mem")).ok()?.read_at(&mut bytes, address).ok()?;
-        Some(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes().to_owned())
+        let (memory, mut bytes) = (File::open(files::path(pid, "mem")).ok(), [0; libc::PATH_MAX as usize]);
+        addresses.map(|address| {
+            // The read ends early at memory that is not there.
+            let length = memory.as_ref()?.read_at(&mut bytes, address).ok()?;
+            let path = &bytes[..length];
+            Some(CStr::from_bytes_until_nul(path).map_or(path, CStr::to_bytes).to_owned())
+                .filter(|it| it.len() < bytes.len())
+        })
     };
-    spawn_blocking(read).await.ok()?
+    spawn_blocking(read).await.unwrap_or([const { None }; N])
 }

@@ -8,7 +8,7 @@ use rankfs_proto::Name;
 use super::{
     SystemCall,
     calls::{can_be_believed, line_if_asleep},
-    paths::path_at,
+    paths::{path_at, paths_at},
     read_aside, waiting_call,
 };
 
@@ -107,13 +107,18 @@ fn only_passes(number: c_long) -> bool {
     PASSING.contains(&number) || OLDER_PASSING.contains(&number)
 }
 
+/// From the addresses of its paths.
+async fn change<const N: usize>(pid: u32, paths: [u64; N]) -> Option<Purpose> {
+    let name = |path: Vec<u8>| {
+        Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes())
+    };
+    let names = paths_at(pid, paths).await.into_iter().map(|path| path.map(name));
+    names.collect::<Option<_>>().map(Purpose::Change)
+}
+
 #[allow(non_upper_case_globals, reason = "the C library's names")]
 async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpose> {
     let path = async |index: usize| path_at(pid, arguments[index]).await;
-    let name = async |index| {
-        let path = path(index).await?;
-        Some(Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes()))
-    };
     let is_self_contained = |kind: Vec<u8>| {
         SELF_CONTAINED.split(' ').any(|it| kind.split(|&byte| byte == b'.').next() == Some(it.as_bytes()))
     };
@@ -125,8 +130,8 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpos
     Some(match number {
         _ if only_passes(number) => Purpose::Pass,
         SYS_unlinkat if arguments[2] as c_int & AT_REMOVEDIR == 0 => Purpose::Pass,
-        SYS_unlinkat => Purpose::Change(vec![name(1).await?]),
-        SYS_renameat | SYS_renameat2 => Purpose::Change(vec![name(1).await?, name(3).await?]),
+        SYS_unlinkat => change(pid, [arguments[1]]).await?,
+        SYS_renameat | SYS_renameat2 => change(pid, [arguments[1], arguments[3]]).await?,
         SYS_mount
             if mount_flags & MAKES_NO_FILE_SYSTEM != 0 || path(2).await.is_some_and(is_self_contained) =>
         {
@@ -134,9 +139,9 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpos
         }
         SYS_mount | SYS_fsconfig => Purpose::Stack,
         #[cfg(target_arch = "x86_64")]
-        SYS_rmdir => Purpose::Change(vec![name(0).await?]),
+        SYS_rmdir => change(pid, [arguments[0]]).await?,
         #[cfg(target_arch = "x86_64")]
-        SYS_rename => Purpose::Change(vec![name(0).await?, name(1).await?]),
+        SYS_rename => change(pid, [arguments[0], arguments[1]]).await?,
         _ => return None,
     })
 }

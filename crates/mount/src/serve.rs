@@ -294,7 +294,12 @@ impl Shared {
             ..self.identity_of(request)
         };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
-        match (&mut work).now_or_never() {
+        let outcome = if R::IS_AWAITED {
+            rankfs_net::await_here(work.as_mut(), || self.readers.get().is_none_or(|it| it.has_request()))
+        } else {
+            (&mut work).now_or_never()
+        };
+        match outcome {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
                 pid,
                 if_killed,

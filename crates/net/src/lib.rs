@@ -10,8 +10,8 @@ mod transport;
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError, DAY, Issued};
 pub use driver::{
-    Driver, Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping,
-    start_threads_for_jobs, start_threads_for_replay,
+    Driver, Threads, await_here, prepare_caller, run_ahead_of_other_threads, spin_as_a_server,
+    spin_before_sleeping, start_threads_for_jobs, start_threads_for_replay,
 };
 pub use rankfs_spinner::Spinner;
 pub use rankfs_store::locks;

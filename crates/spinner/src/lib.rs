@@ -23,6 +23,7 @@ const TRIAL_COST_PER_WAIT: Duration = Duration::from_micros(4);
 
 pub struct Spinner {
     longest: Duration,
+    lost_core: Duration,
     /// If it is negative, that many waits are still to be skipped. Threads may overwrite each other's updates, which
     /// does no harm.
     credit: AtomicI32,
@@ -37,7 +38,13 @@ pub struct Spin {
 
 impl Spinner {
     pub const fn new(longest: Duration) -> Spinner {
-        Spinner { longest, credit: AtomicI32::new(0) }
+        Spinner { longest, lost_core: LOST_CORE, credit: AtomicI32::new(0) }
+    }
+
+    /// For a thread that does some work between its polls, so that only a longer gap shows the loss of its core.
+    pub const fn with_lost_core(mut self, gap: Duration) -> Spinner {
+        self.lost_core = gap;
+        self
     }
 
     /// Polls until it gets something, or until the caller had better sleep. It yields between polls, because the
@@ -72,8 +79,8 @@ impl Spinner {
     pub fn goes_on(&self, spin: &mut Spin, found: bool) -> bool {
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut spin.polled_at, now);
-        let credit = if now >= spin.deadline || gap >= LOST_CORE {
-            credit_after_failure(spin.credit, gap)
+        let credit = if now >= spin.deadline || gap >= self.lost_core {
+            credit_after_failure(spin.credit, gap, gap >= self.lost_core)
         } else if found {
             MAX_CREDIT.min(spin.credit + 1)
         } else {
@@ -84,10 +91,10 @@ impl Spinner {
     }
 }
 
-fn credit_after_failure(credit: i32, gap: Duration) -> i32 {
+fn credit_after_failure(credit: i32, gap: Duration, has_lost_core: bool) -> i32 {
     match credit {
         0 => -(gap.div_duration_f32(TRIAL_COST_PER_WAIT) as i32).clamp(MIN_SKIPPED, MAX_SKIPPED),
-        _ if gap >= LOST_CORE => credit / 2,
+        _ if has_lost_core => credit / 2,
         _ => credit - 1,
     }
 }

@@ -29,7 +29,7 @@ use super::{
     outbox::{Purpose, new_attr},
 };
 use crate::{
-    Error, Lost, Read, Value,
+    Error, Extents, Lost, Read, Value,
     machine::{Call, ClientMachine},
 };
 
@@ -133,7 +133,7 @@ impl Contents {
     ) {
         let (settings, now) = (self.settings, self.now.instant);
         let file = self.woken(ino);
-        let Committer::Sent(commit, _) = std::mem::replace(&mut file.committer, Committer::Idle) else {
+        let Committer::Sent(commit, before) = std::mem::replace(&mut file.committer, Committer::Idle) else {
             return;
         };
         file.unconditional_commit = None;
@@ -205,6 +205,12 @@ impl Contents {
                 return self.on_commit_refused(ino, errno);
             }
         };
+        // The rank has then put its bytes, which were all in the message, just where they were written.
+        let is_plain = commit.session.is_none()
+            && commit.late.is_none()
+            && !commit.appends()
+            && !commit.is_bulky
+            && file.backlog.changed_by_commit().is_none();
         let (pieces, is_inexact) = (file.backlog.end_commit(), std::mem::take(&mut file.is_inexact));
         file.on_changed(now, attr.clone());
         file.has_compacted = false;
@@ -215,6 +221,13 @@ impl Contents {
             file.compactor.note_load(chunk, load, attr.core.clone(), &settings);
         }
         let share = file.share;
+        let is_only_change = before.size == 0 && attr.core.version == before.version + 1;
+        if is_only_change && is_plain {
+            mark!("contents: a new file's extents are kept from its commit");
+            let mut extents = Vec::new();
+            pieces.iter().flat_map(|piece| &piece.extents).for_each(|it| it.clone().lay_over(&mut extents));
+            self.layouts.insert(ino, 0, Extents { core: attr.core.clone(), extents, next_chunk: None });
+        }
         if is_inexact {
             tracing::error!(
                 %ino,

@@ -16,8 +16,10 @@ use rankfs_proto::{
 use super::{Contents, outbox::Purpose, shares::Share};
 use crate::{Error, Extents, Read, Value, machine::ClientMachine};
 
-/// A walk through a tree has one listing unfinished at each level, and each listing has two orders.
-const MAX_ORDERS: usize = 64;
+/// Each listing has two orders. In `find | xargs cat`, the listings run ahead of the reads by as many names as the pipe holds.
+const MAX_ORDERS: usize = 1024;
+/// In all of them together.
+const MAX_FILES: usize = 1 << 17;
 /// Empty files are never read, and a program may pass over some others.
 const MAX_SKIPPED: usize = 3;
 
@@ -61,7 +63,13 @@ impl Neighbours {
         for files in [files, listed] {
             self.orders.push_front(Order { rank, files: files.into(), asked: 0 });
         }
-        self.orders.truncate(MAX_ORDERS);
+        let mut files = 0;
+        let fits = |order: &&Order| {
+            files += order.files.capacity();
+            files <= MAX_FILES
+        };
+        let kept = self.orders.iter().take(MAX_ORDERS).take_while(fits).count();
+        self.orders.truncate(kept.max(2));
     }
 
     /// Returns the files to ask for now, which are `batch` at most.
@@ -141,5 +149,15 @@ mod tests {
         assert_eq!(outcome(&listing, listing.iter().copied()), (196, 196));
         assert!(outcome(&listing, (0..200).map(Ino)).0 >= 190);
         assert_eq!(outcome(&listing, listing.iter().copied().step_by(9)), (0, 0));
+    }
+
+    #[test]
+    fn listings_may_run_far_ahead_of_the_reads_within_a_bound() {
+        let mut neighbours = Neighbours::default();
+        let listing = |dir: u64, files: u64| (0..files).map(|file| Ino(dir * 10_000 + file)).collect();
+        (0..400).for_each(|dir| neighbours.note_listing(0, listing(dir, 20)));
+        assert!((0..4).any(|file| neighbours.note_read(Ino(file), 16).is_some()), "the first was forgotten");
+        (0..400).for_each(|dir| neighbours.note_listing(0, listing(dir, 1000)));
+        assert!(neighbours.orders.iter().map(|order| order.files.capacity()).sum::<usize>() <= MAX_FILES);
     }
 }

@@ -82,6 +82,11 @@ impl Readers {
         }
     }
 
+    /// Whether a request is waiting to be read.
+    pub fn has_request(&self) -> bool {
+        self.connection.has_request()
+    }
+
     /// How many requests have been served.
     pub fn requests(&self) -> u64 {
         self.progress().map(Progress::requests).sum()

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    link::Link,
+    link::{Lent, Link},
     shared::{Arrival, Messages, Shared},
     threads,
 };
@@ -159,6 +159,15 @@ async fn read<M: Machine + Send + 'static>(
         hold_back(conn, link, wire).await;
         match &reservation {
             Some(reservation) => Box::pin(timeout_at(reservation.deadline, wire.readable())).await??,
+            None if matches!(conn, Conn::Dialed(_)) => {
+                *link.lent.lock() = Some(Lent { conn, plain });
+                let readable = wire.readable().await;
+                let lent = link.lent.lock().take();
+                // A borrower that has met an error has left it for the writing half to return.
+                let Some(lent) = lent else { return std::future::pending().await };
+                plain = lent.plain;
+                readable?
+            }
             None => wire.readable().await?,
         }
         shared.prefetch();
@@ -166,6 +175,28 @@ async fn read<M: Machine + Send + 'static>(
         wire.receive(&mut plain)?;
         may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
     }
+}
+
+/// Says whether anything had arrived. The lock that it holds keeps the connection's task from delivering later messages first.
+pub fn receive_as_borrower<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>, link: &Arc<Link>) -> bool {
+    let (Some(mut lent), Some(wire)) = (link.lent.try_lock(), link.wire()) else { return false };
+    let Some(Lent { conn, plain }) = lent.as_mut() else { return false };
+    let mut receive = || -> io::Result<bool> {
+        if !wire.receive_unprompted(plain)? {
+            return Ok(false);
+        }
+        let mut rest = &plain[..];
+        while deliver(shared, *conn, link, decode_some(link, &mut rest)?, None) == MESSAGES_PER_TURN {}
+        let decoded = plain.len() - rest.len();
+        plain.drain(..decoded);
+        Ok(true)
+    };
+    receive().unwrap_or_else(|error| {
+        // Nothing may be delivered twice, or after a gap.
+        *lent = None;
+        link.fail(error);
+        false
+    })
 }
 
 async fn admit(link: &Link, unread: &[u8]) -> Option<OwnedSemaphorePermit> {

@@ -13,7 +13,7 @@ use std::{
 
 use rankfs_proto::{
     Message,
-    machine::{Reader, Reading},
+    machine::{Conn, Reader, Reading},
     prefetch::{prefetch, prefetch_at, prefetch_shared},
 };
 use rankfs_store::locks::Mutex;
@@ -38,10 +38,20 @@ pub struct Link {
     pub undelivered: AtomicUsize,
     /// Shared with the other connections of a limited credential.
     pub intake: Option<Arc<Intake>>,
+    /// Some thread has [borrowed](super::borrow) it.
+    pub is_borrowed: AtomicBool,
+    /// A borrower may read only while the connection's task waits for bytes, and has left this here.
+    pub lent: Mutex<Option<Lent>>,
     crowded: AtomicBool,
     reader: OnceLock<Arc<dyn Reader>>,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
+}
+
+pub struct Lent {
+    pub conn: Conn,
+    /// The start of a frame, decrypted.
+    pub plain: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -63,6 +73,8 @@ impl Link {
             intake,
             changed: Notify::new(),
             undelivered: AtomicUsize::new(0),
+            is_borrowed: AtomicBool::new(false),
+            lent: Mutex::default(),
             crowded: AtomicBool::new(false),
             reader: OnceLock::new(),
             wire: OnceLock::new(),
@@ -74,6 +86,11 @@ impl Link {
     pub fn open(&self, wire: Wire) {
         self.wire.get_or_init(|| wire);
         self.flush();
+    }
+
+    /// None until it is open.
+    pub fn wire(&self) -> Option<&Wire> {
+        self.wire.get()
     }
 
     /// For its task, on the thread that will read it from now on.
@@ -166,7 +183,7 @@ impl Link {
         self.changed.notify_one();
     }
 
-    fn fail(&self, error: io::Error) {
+    pub fn fail(&self, error: io::Error) {
         self.queue.lock().failure.get_or_insert(error);
         self.changed.notify_one();
     }

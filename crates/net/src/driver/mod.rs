@@ -6,6 +6,7 @@
 //! read, one write and no hand-off between threads. Only a machine that is busy gets an [`engine`].
 
 mod accept;
+mod borrow;
 mod connection;
 mod dialed;
 mod engine;
@@ -24,10 +25,11 @@ use rankfs_proto::{
     machine::{Effect, Machine},
 };
 
+pub use self::borrow::await_here;
 use self::shared::Shared;
 pub use self::threads::{
-    Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
-    start_threads_for_replay,
+    Threads, prepare_caller, run_ahead_of_other_threads, spin_as_a_server, spin_before_sleeping,
+    start_threads_for_jobs, start_threads_for_replay,
 };
 use crate::{Credential, Refusal, clock};
 

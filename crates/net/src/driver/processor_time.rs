@@ -31,5 +31,6 @@ impl ProcessorTime {
 }
 
 fn used_so_far() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    used.saturating_sub(super::threads::time_spun())
 }

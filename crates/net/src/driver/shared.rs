@@ -16,6 +16,7 @@ use rankfs_proto::{
     Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Job, Machine},
     prefetch::{prefetch, touch_each},
+    witness::ToWitness,
 };
 use rankfs_store::locks::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
@@ -28,6 +29,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    borrow::{self, Used},
     connection,
     dialed::Dialed,
     engine::{Engine, Gauge, TurnDue},
@@ -73,7 +75,14 @@ pub struct Core<M: Machine> {
 /// What a turn leaves to be done once the lock is free.
 enum Deferred<T> {
     Flush(Arc<Link>, Home),
-    Dial { conn: Conn, link: Arc<Link>, address: String, role: Role },
+    /// For the answer that an early reply waits for.
+    Listen(Arc<Link>, Home),
+    Dial {
+        conn: Conn,
+        link: Arc<Link>,
+        address: String,
+        role: Role,
+    },
     Run(Job<T>),
 }
 
@@ -301,7 +310,10 @@ impl<M: Machine + Send + 'static> Shared<M> {
                     if message.can_wait() {
                         link.set_crowded(true);
                     }
+                    let is_record =
+                        matches!(message, Message::ToWitness(ToWitness::Keep { records: Some(_), .. }));
                     if let Some(home) = link.push(message) {
+                        deferred.extend(is_record.then(|| Deferred::Listen(link.clone(), home)));
                         deferred.push(Deferred::Flush(link.clone(), home));
                     }
                 }
@@ -332,11 +344,18 @@ impl<M: Machine + Send + 'static> Shared<M> {
                 Deferred::Flush(link, Some(home)) if engaged || own.len() >= FLUSH_LOT => {
                     batch.add(home, link)
                 }
+                Deferred::Listen(link, Some(home)) if !engaged => {
+                    threads::listen(home, &Used { driver: self.clone(), link })
+                }
+                Deferred::Listen(..) => {}
                 Deferred::Flush(link, _) if link.urgent => link.flush(),
                 Deferred::Flush(link, _) if link.is_crowded() => {
                     self.threads.next().spawn(yield_now().map(move |()| link.flush()));
                 }
-                Deferred::Flush(link, _) => own.push(link),
+                Deferred::Flush(link, _) => {
+                    borrow::note_use(|| Used { driver: self.clone(), link: link.clone() });
+                    own.push(link)
+                }
                 Deferred::Dial { conn, link, address, role } => {
                     self.runtime_for(link.urgent).spawn(connection::dial(
                         self.clone(),

@@ -5,13 +5,15 @@ use std::{
     cell::RefCell,
     collections::VecDeque,
     future::poll_fn,
-    io::{self, BufRead, Write},
+    io::{self, BufRead, Read, Write},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
 use rankfs_proto::Message;
 use rankfs_store::locks::{Mutex, RwLock};
 use rustls::Connection;
+use socket2::SockRef;
 use tokio::{io::Interest, net::TcpStream};
 
 use super::{Refusal, frame, handshake::Secured};
@@ -25,6 +27,10 @@ const SLOW_BYTES: usize = 256 << 10;
 const MAX_UNSENT_BYTES: usize = 128 << 20;
 const MAX_PROCESS_UNSENT_BYTES: usize = 1 << 30;
 static PROCESS_UNSENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Any more would make the kernel enlarge the socket's buffer.
+const QUIET_BYTES: usize = 32 << 10;
+sockopt_impl!(LowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 
 thread_local! {
     static RECEIVED: RefCell<Box<[u8]>> = RefCell::new(vec![0; CHUNK_BYTES].into());
@@ -172,6 +178,29 @@ impl Wire {
             let length = self.read(buffer)?;
             self.decrypt(&buffer[..length], plain)
         })
+    }
+
+    /// The same, whatever the runtime has heard of the socket. Says whether there was anything. The connection's end is left for
+    /// its own task to find.
+    pub fn receive_unprompted(&self, plain: &mut Vec<u8>) -> io::Result<bool> {
+        RECEIVED.with_borrow_mut(|buffer| {
+            match self.with_socket(|socket| (&*SockRef::from(socket)).read(buffer)) {
+                Ok(0) => Ok(false),
+                Ok(length) => self.decrypt(&buffer[..length], plain).map(|()| true),
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected) =>
+                {
+                    Ok(false)
+                }
+                Err(error) => Err(error),
+            }
+        })
+    }
+
+    /// While it is quiet, the runtime hears only of the connection's end, or of very many bytes.
+    pub fn set_quiet(&self, is_quiet: bool) {
+        let least = if is_quiet { QUIET_BYTES } else { 1 };
+        _ = self.with_socket(|socket| Ok(setsockopt(socket, LowWater, &least)?));
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -1,5 +1,6 @@
 //! The driver on real sockets, against well-behaved and hostile peers.
 
+mod borrowing;
 mod files;
 mod hostile;
 mod ordinary;

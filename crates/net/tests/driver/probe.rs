@@ -64,7 +64,7 @@ pub fn send(conn: Conn, bytes: impl Into<Bytes>) -> Effect<u32> {
 pub struct Node {
     pub driver: Driver<Probe>,
     pub address: String,
-    seen: mpsc::UnboundedReceiver<Seen>,
+    pub seen: mpsc::UnboundedReceiver<Seen>,
 }
 
 impl Node {

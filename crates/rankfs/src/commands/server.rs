@@ -48,6 +48,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
     rankfs_net::start_threads_for_replay();
+    rankfs_net::spin_as_a_server();
     if tuning.huge_pages == Some(true) {
         rustix::thread::disable_transparent_huge_pages(false)?;
     }

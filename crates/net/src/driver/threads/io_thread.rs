@@ -26,10 +26,22 @@ use tokio::{
     task::yield_now,
 };
 
-use super::load::{Meter, Percent, WINDOW};
-use crate::{clock, driver::link::Link};
+use super::{
+    load::{Meter, Percent, WINDOW},
+    long_spin::LongSpin,
+};
+use crate::{
+    clock,
+    driver::{
+        borrow::{Borrowed, Used},
+        link::Link,
+    },
+};
 
 const LONGEST_SPIN: Duration = Duration::from_micros(60);
+/// For an answer on a borrowed connection. If answers take longer, a hand-over adds little to them.
+const LONGEST_LISTENING: Duration = Duration::from_micros(500);
+const LISTENERS_LOST_CORE: Duration = Duration::from_micros(200);
 /// How many connections may have bulk work done between two looks at all the sockets.
 const BULK_PER_ROUND: usize = 4;
 
@@ -52,8 +64,16 @@ struct Local {
     idle_since: Option<Instant>,
     spinner: Spinner,
     spin: Option<Spin>,
+    long_spin: LongSpin,
+    listener: Spinner,
+    listening: Option<Listening>,
     meter: Meter,
     last_served: Option<Conn>,
+}
+
+struct Listening {
+    borrowed: Borrowed,
+    spin: Spin,
 }
 
 thread_local! {
@@ -110,9 +130,38 @@ pub fn spin_before_sleeping() {
     tokio::spawn(IoThread::new(Handle::current()).run());
 }
 
+/// Has the calling thread read a [borrowed](crate::driver::borrow) connection until an answer comes there, or other work does.
+/// Nothing is borrowed if such waits have not paid lately, or if the caller is the connection's own thread.
+pub fn listen(home: &'static IoThread, used: &Used) {
+    with_own(|own| {
+        if !ptr::eq(own.thread, home) && own.listening.is_none() {
+            let begin = |spin| Some(Listening { borrowed: Borrowed::new(used)?, spin });
+            own.listening = own.listener.begin().and_then(begin);
+            own.thread.wake();
+        }
+    });
+}
+
+/// Says whether the thread was listening.
+fn go_on_listening() -> bool {
+    // What it receives is delivered at once, and that may want to listen again.
+    let Some(mut listening) = with_own(|own| own.listening.take()).flatten() else { return false };
+    let has_answer = listening.borrowed.receive();
+    with_own(|own| {
+        if own.listener.goes_on(&mut listening.spin, has_answer) {
+            own.listening = Some(listening);
+        } else if has_answer {
+            own.end_wait();
+        }
+    });
+    true
+}
+
 /// Says that a socket has had something for this thread.
 pub fn note_work() {
     with_own(|own| {
+        // The answer must not wait behind that work.
+        own.listening = None;
         own.end_wait();
         if !own.thread.awake.load(Relaxed) {
             own.thread.wake();
@@ -136,6 +185,7 @@ impl Local {
         if let Some(mut spin) = self.spin.take() {
             self.spinner.goes_on(&mut spin, true);
         }
+        self.long_spin.note_work();
         if let Some(load) = self.meter.count(now, waited) {
             self.thread.load.store(load, Relaxed);
             self.thread.measured_at.store(now.0, Relaxed);
@@ -153,7 +203,7 @@ impl Local {
         } else {
             self.spin.take_if(|spin| !self.spinner.goes_on(spin, false));
         }
-        self.spin.is_some()
+        self.spin.is_some() || self.long_spin.goes_on()
     }
 }
 
@@ -185,11 +235,14 @@ impl IoThread {
             idle_since: None,
             spinner: Spinner::new(LONGEST_SPIN),
             spin: None,
+            long_spin: LongSpin::new(),
+            listener: Spinner::new(LONGEST_LISTENING).with_lost_core(LISTENERS_LOST_CORE),
+            listening: None,
             meter,
             last_served: None,
         }));
         loop {
-            while with_own(Local::poll) == Some(true) {
+            while go_on_listening() | (with_own(Local::poll) == Some(true)) {
                 // This makes the runtime look at its sockets without blocking.
                 yield_now().await;
             }

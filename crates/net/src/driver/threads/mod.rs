@@ -3,6 +3,7 @@
 
 mod io_thread;
 mod load;
+mod long_spin;
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,8 +17,12 @@ use rustix::{
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::io_thread::{
-    FlushBatch, IoThread, await_turn_for_bulk, flush_all, note_work, prepare_caller, spin_before_sleeping,
+pub use self::{
+    io_thread::{
+        FlushBatch, IoThread, await_turn_for_bulk, flush_all, listen, note_work, prepare_caller,
+        spin_before_sleeping,
+    },
+    long_spin::{spin_as_a_server, time_spun},
 };
 use crate::PerProcess;
 
