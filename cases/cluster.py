@@ -393,6 +393,7 @@ def removed_tree_stays_for_a_file_renamed_into_it(cluster, a, b):
 OLDER_KERNEL = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <unistd.h>
 /* Makes the kernel's greeting name the last version of FUSE before that of Linux 6.18. */
@@ -400,15 +401,19 @@ ssize_t read(int file, void *buffer, size_t room) {
     ssize_t got = ((ssize_t (*)(int, void *, size_t))dlsym(RTLD_NEXT, "read"))(file, buffer, room);
     struct fuse_in_header *head = buffer;
     struct fuse_init_in *init = (void *)(head + 1);
-    if (got >= (ssize_t)sizeof *head + 8 && head->len == got && head->opcode == FUSE_INIT && init->minor > 44) init->minor = 44;
+    if (got >= (ssize_t)sizeof *head + 8 && head->len == got && head->opcode == FUSE_INIT) {
+        if (init->minor > 44) init->minor = 44;
+        close(creat(PROOF, 0600));
+    }
     return got;
 }
 """
 
 
 def mount_on_an_older_kernel(cluster):
+    proof = cluster.folder / "greeting changed"
     subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "older.so"],
+        ["cc", "-shared", "-fPIC", f'-DPROOF="{proof}"', "-xc", "-", "-o", shim := cluster.folder / "older.so"],
         input=OLDER_KERNEL,
         text=True,
         check=True,
@@ -416,6 +421,7 @@ def mount_on_an_older_kernel(cluster):
     os.environ["LD_PRELOAD"] = str(shim)
     mount = cluster.mount("older")
     del os.environ["LD_PRELOAD"]
+    assert proof.exists(), "the mount has not read the kernel's greeting through the C library"
     return mount
 
 

@@ -65,7 +65,15 @@ impl Connection {
     /// Answers the INIT of a new mount. `choose` is told which features the kernel offers.
     pub fn accept(device: OwnedFd, choose: impl FnOnce(InitFlags) -> Terms) -> io::Result<Connection> {
         let mut buffer = vec![0; 8192];
-        let length = retry_on_intr(|| rustix::io::read(&device, &mut buffer[..]))?;
+        // Through the C library, where the cases make this kernel's greeting that of an older one.
+        let mut file = std::fs::File::from(device);
+        let length = loop {
+            match io::Read::read(&mut file, &mut buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                length => break length?,
+            }
+        };
+        let device = OwnedFd::from(file);
         let not_init =
             || io::Error::new(io::ErrorKind::InvalidData, "the kernel's first request was not INIT");
         let request = Request::parse(&buffer[..length]).filter(|it| it.opcode() == Opcode::Init);
