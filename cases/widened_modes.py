@@ -12,6 +12,7 @@ import shutil
 import socket
 import stat
 import subprocess
+from pathlib import Path
 
 from access import local_disk, mount_with
 from acls import ACCESS, FRIEND, GROUP, MEMBER, OWNER, STRANGER, setfacl, verdict
@@ -20,12 +21,18 @@ from rig import become, case
 
 OTHER_GROUP, PARTNER, OF_BOTH = 7010, 7011, 7012
 LIBC = ctypes.CDLL(None, use_errno=True)
-ANY_EVENT, CAPABILITIES_VERSION = 0xFFF, 0x20080522
-RIGHTS = ["-", "r", "x", "rx", "rw", "wx", "rwx"]
+ANY_EVENT, CAPABILITIES_VERSION, NEW_USERS = 0xFFF, 0x20080522, 0x10000000
+RIGHTS = ["-", "r", "w", "x", "rx", "rw", "wx", "rwx"]
 
 
 def give_up_capabilities():
     assert LIBC.capset((ctypes.c_uint32 * 2)(CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()) == 0
+
+
+def enter_a_namespace():
+    assert LIBC.unshare(NEW_USERS) == 0
+    for file, text in (("setgroups", "deny"), ("uid_map", "0 0 1"), ("gid_map", "0 0 1")):
+        Path("/proc/self", file).write_text(text)
 
 
 def act_as_another():
@@ -44,6 +51,7 @@ USERS = {
     "stranger": lambda: become(STRANGER),
     "root": lambda: None,
     "root without capabilities": give_up_capabilities,
+    "root of a namespace that maps nobody else": enter_a_namespace,
     "set-user-id": act_as_another,
 }
 
@@ -114,6 +122,7 @@ def attempts(top, may_change):
                 "truncate": (os.truncate, file, 0),
                 "write to the pipe": (opens, pipe, os.O_RDWR),
                 "connect": (connect, plug),
+                "unlink a directory": (os.unlink, folder / "inner"),
                 "make": (lambda it: (it.mkdir(), it.rmdir()), folder / "new"),
                 "create": (lambda it: (opens(it, os.O_CREAT | os.O_WRONLY), it.unlink()), folder / "new"),
             }
@@ -266,3 +275,16 @@ def the_kernel_is_told_of_lists_only_if_it_would_hide_them_otherwise(cluster, a,
     hides = as_one_of_them("friend", lambda: outcome(list_from_inside, untold / "dir")) == "ENODATA"
     trips = as_one_of_them("friend", lambda: [trips_of_a_stat(top, "dir/inner") for top in (told, untold, default)])
     return trips == [7, 5, 7 if hides else 5], f"the kernel hides lists: {hides}; trips: {trips}"
+
+
+@case("H280")
+def a_directory_that_a_list_makes_only_writable_can_be_moved(cluster, a, b):
+    """Moving it to another parent changes its `..`, which takes no right to search it."""
+    for name in ("from", "to", "from/writable", "from/readable"):
+        (a / name).mkdir()
+        (a / name).chmod(0o700 if "/" in name else 0o777)
+    for name, rights in (("writable", "w"), ("readable", "rx")):
+        setfacl("-m", f"u:{FRIEND}:{rights},u:{MEMBER}:rwx", a / "from" / name)
+    names = ("writable", "readable")
+    seen = as_one_of_them("friend", lambda: [outcome(os.rename, b / "from" / it, b / "to" / it) for it in names])
+    return verdict(seen, [None, "EACCES"])

@@ -1,11 +1,16 @@
 //! What the kernel is checking a thread's permission for, and by which rights. Its request for the attributes says neither.
 
+use std::{fs, os::unix::fs::MetadataExt};
+
 use libc::*;
 use rankfs_proto::{
     Caller, Core, Kind,
     access::{EXECUTE, READ, WRITE},
     powers::{DAC_OVERRIDE, DAC_READ_SEARCH},
 };
+use rustix::thread::{CapabilitySet, Pid, capabilities};
+
+use crate::files::path;
 
 use super::{
     Known, Stack, SystemCall, Unknown, field, id_map, intents::rights_wanted_by, membership, read,
@@ -27,6 +32,7 @@ pub struct Check {
     /// It would remove or rename something in the directory.
     pub takes_a_name: bool,
     goes_by_real_ids: bool,
+    renames: bool,
 }
 
 /// Whom the kernel checks.
@@ -56,11 +62,19 @@ impl Check {
             is_for_an_overlays_user,
             is_an_overlays_own: stack.is_under_an_overlay() && !is_for_an_overlays_user,
             takes_a_name: !stack.walks() && stack.is_in_any(&["unlink", "rmdir", "rename"]),
+            renames: stack.is_locked_for_rename(),
             goes_by_real_ids: stack.is_in_any(&["faccessat", "sys_access"])
                 && !call.is_some_and(|it| {
                     it.number == SYS_faccessat2 && it.arguments[3] as c_int & AT_EACCESS != 0
                 }),
         }))
+    }
+
+    /// Whether the rights that it may want are this one's. `at_most` stands in for unknown ones.
+    pub fn is_passed_by(&self, identity: &Identity, core: &Core, at_most: u16) -> bool {
+        let may = |wanted| identity.may(wanted, core);
+        // One that the caller cannot search is no parent of the rename's, but the directory that moves. That need only be writable.
+        may(self.wanted.unwrap_or(at_most)) || self.renames && may(WRITE) && !may(EXECUTE)
     }
 
     /// The thread's own, whatever ids its request has.
@@ -85,7 +99,7 @@ impl Check {
 
 impl Identity {
     /// As Linux would judge it.
-    pub fn may(&self, wanted: u16, core: &Core) -> bool {
+    fn may(&self, wanted: u16, core: &Core) -> bool {
         let only_looks = wanted & WRITE == 0 && (wanted & EXECUTE == 0 || core.kind == Kind::Directory);
         self.user.has_rights(wanted, core)
             || self.has_capability(DAC_OVERRIDE, core)
@@ -96,6 +110,14 @@ impl Identity {
         let maps = |file, id| id_map(self.thread, file).iter().any(|(_, outside)| outside.contains(&id));
         self.capabilities & capability != 0 && maps("uid_map", over.uid) && maps("gid_map", over.gid)
     }
+}
+
+/// Whether the thread surely passes every check. Capabilities in another user namespace count only for the ids that it maps.
+pub fn overrides_every_mode(thread: u32) -> bool {
+    let namespace = |pid| fs::metadata(path(pid, "ns/user")).map(|it| it.ino()).ok();
+    let sets = Pid::from_raw(thread as i32).and_then(|pid| capabilities(Some(pid)).ok());
+    sets.is_some_and(|sets| sets.effective.contains(CapabilitySet::DAC_OVERRIDE))
+        && namespace(thread).is_some_and(|its| Some(its) == namespace(std::process::id()))
 }
 
 /// For a check at the end of a path.

@@ -38,7 +38,7 @@ mod transfers;
 use self::files::{field, numbers_in, path, read, read_aside, spawn_blocking};
 pub use self::{
     calls::{SystemCall, waiting_call},
-    checks::Check,
+    checks::{Check, overrides_every_mode},
     directories::{held_by_path, number_on, unopened_directories},
     family::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,

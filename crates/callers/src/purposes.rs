@@ -84,9 +84,15 @@ impl Glance {
         self.passing_call().is_some()
     }
 
-    /// The same, and that it is not in `access` or `chdir`.
+    /// The same, and that it is not in `access` or `chdir`. Nor is it in `unlink`, which the kernel may refuse for another reason.
     pub fn asks_about_no_rights(&self) -> bool {
-        self.passing_call().is_some_and(|call| crate::intents::rights_wanted_by(call).is_none())
+        self.passing_call().is_some_and(|call| {
+            #[cfg(target_arch = "x86_64")]
+            if call.number == SYS_unlink {
+                return false;
+            }
+            crate::intents::rights_wanted_by(call).is_none()
+        })
     }
 
     fn passing_call(&self) -> Option<SystemCall> {

@@ -73,7 +73,7 @@ impl Shared {
     fn list_agrees(&self, caller: &Caller, glance: &Glance, core: &Core) -> bool {
         let thread = caller.thread.0;
         if caller.uid == core.uid || caller.is_root() {
-            return caller.uid == core.uid || callers::may_override_modes(thread);
+            return caller.uid == core.uid || callers::overrides_every_mode(thread);
         }
         // Anything more on these takes a request that is judged by the list, but for `access`.
         let to_look = match core.kind {
@@ -161,7 +161,7 @@ impl Call {
                 {
                     return Err(Errno::NotPermitted);
                 }
-                is_the_owner || own.may(check.wanted.unwrap_or(most), core)
+                is_the_owner || check.is_passed_by(own, core, most)
             }
             _ if check.is_for_an_overlays_user => false,
             // The kernel acts with credentials that it keeps for somebody else.
