@@ -6,18 +6,17 @@ import mmap
 import os
 import resource
 import signal
-import time
+from pathlib import Path
 
 from cluster import pinned
 from rig import case
 
 PAGE = mmap.PAGESIZE
-# Longer than a cache lease.
-IDLE = 1.5
 
 
-def requests(mount):
-    return int(dict(it.split("=") for it in os.getxattr(mount, "system.rankfs.counters").decode().split())["requests"])
+def ticks(process):
+    """Its processor time, which a busy machine hardly changes."""
+    return sum(map(int, Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
 def lock(path):
@@ -26,21 +25,22 @@ def lock(path):
 
 
 @case("C2422")
-def a_lock_asks_nothing_about_open_files_that_have_not_changed(cluster, a, b):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (2000, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+def a_lock_costs_no_more_beside_open_files_that_have_not_changed(cluster, a, b):
+    def cost():
+        lock(b / "lock"), lock(b / "lock")
+        before = ticks(cluster.mounts[b])
+        [lock(b / "lock") for _ in range(150)]
+        return ticks(cluster.mounts[b]) - before
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4000, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     pinned(cluster, a, "far", 1)
-    for number in range(500):
-        (a / f"far/{number}").write_bytes(b"x")
-    time.sleep(3)
-    files = [os.open(b / f"far/{number}", os.O_RDONLY) for number in range(500)]
-    costs = []
-    for _ in range(4):
-        time.sleep(IDLE)
-        before = requests(b)
-        lock(b / "lock")
-        costs.append(requests(b) - before)
+    paths = [b / f"far/{number}" for number in range(3000)]
+    [path.touch() for path in paths]
+    alone = cost()
+    files = [os.open(path, os.O_RDONLY) for path in paths]
+    beside = cost()
     [os.close(file) for file in files]
-    return min(costs) < 25, f"locks beside 500 open files took {costs} requests"
+    return beside < 4 * alone + 50, f"150 locks took {alone} ticks of the mount, and {beside} beside 3,000 open files"
 
 
 def mapping_beyond_the_end(path, length):

@@ -38,3 +38,7 @@ That left four open bugs (B252, B2103, B2250, E2251), and a tester found three w
 
 ## Tests that were replaced
 The rank's eight tests of announcements went with those. The simulator has one for each promise among them, with real clients. The limit of 1,024 programs has gone. B2250's case had `cp` fail after 90 s, and now has it wait.
+
+## Review
+A model that had not written it tried it on real processes. It found [B2423](bug-B2423-a-rank-forgets-which-locks-are-idle.md) and [B2424](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md). Starts and writes on three nodes held through kills, handovers, moves and pauses, as did a restore, a seal, a drain and killed waiters.
+The three ways to B2421 now end in success: after 0.0 s, after 0.2 s, and as the daemons return.

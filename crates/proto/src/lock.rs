@@ -29,6 +29,9 @@ pub const HOLDERS_TIME: Duration = Duration::from_secs(3);
 /// How long a rank keeps a request for a program's lock, while it asks those who are in the way.
 pub const RIVALS_TIME: Duration = Duration::from_secs(1);
 
+/// A client keeps no more idle locks on programs than this. A rank would forget that they are idle.
+pub const MAX_IDLE_PROGRAMS: usize = 1024;
+
 /// As on Linux, the two families ignore each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {

@@ -8,12 +8,12 @@ use std::{
 };
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Handle, Ino, Instant, ops::ProgramUse, session::ToClient};
+use rankfs_proto::{Handle, Ino, Instant, lock::MAX_IDLE_PROGRAMS, ops::ProgramUse, session::ToClient};
 
 use crate::{context::Context, sessions::Sessions};
 
-/// For each session. A client gives an idle lock back within a minute.
-const MAX_IDLE_LOCKS: usize = 2048;
+/// For each session. Some may be on their way back, or have moved with their files.
+const MAX_IDLE_LOCKS: usize = 2 * MAX_IDLE_PROGRAMS;
 /// A question or its answer is lost with a connection, and a rival that has answered may have fallen silent since.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A request that waits for a rival has it asked several times in this time.

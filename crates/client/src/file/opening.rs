@@ -5,7 +5,7 @@ use std::{future::ready, ops::Range, sync::Arc};
 use bytes::Bytes;
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
 
-use super::{Result, holes::Survey, inode::Inode, locks::Locker};
+use super::{Result, holes::Survey, inode::Inode, locks::Locker, programs::Run};
 use crate::{
     Client, Held, StatFs,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
@@ -21,7 +21,7 @@ pub struct File {
     /// If it is open for writing.
     writing: Option<Held>,
     /// If it is a program that is being run.
-    pub(super) program: Option<Held>,
+    pub(super) program: Option<Run>,
 }
 
 impl File {
@@ -99,6 +99,7 @@ impl File {
                 Done::Bytes(part) => part.into_bytes(),
                 other => unreachable!("a read gave {other:?}"),
             };
+            self.program.iter().filter(|_| offset == 0).try_for_each(|run| run.check_start(&part))?;
             done += part.len();
             let is_last = part.len() < wanted || done == length;
             parts.push(part);

@@ -7,7 +7,7 @@ use std::num::NonZero;
 
 use lru::LruCache;
 use rankfs_net::locks::Mutex;
-use rankfs_proto::{Caller, Core, Handle, Ino, ops::ProgramUse};
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino, ops::ProgramUse};
 
 use super::{Access, Files, Result};
 use crate::Held;
@@ -24,22 +24,36 @@ impl Default for Scripts {
     }
 }
 
+/// An opening by which a file is run.
+pub(super) enum Run {
+    Locked { _held: Held },
+    Script,
+}
+
+impl Run {
+    /// For the file's first bytes. A script has no lock, so it may have become half a program since it was opened.
+    pub fn check_start(&self, start: &[u8]) -> Result<()> {
+        if matches!(self, Run::Script) && start.starts_with(ELF) { Err(Errno::TextBusy) } else { Ok(()) }
+    }
+}
+
 impl Files {
-    /// The file counts as run for as long as the result is kept.
+    /// None in a snapshot: nobody can write to that, and the present file of the same number is another one.
     pub(super) async fn begin_running(
         &self,
         caller: &Caller,
         file: Handle,
         core: &Core,
-    ) -> Result<Option<Held>> {
+    ) -> Result<Option<Run>> {
         let client = &self.0.client;
-        // Nobody can write to a snapshot, and the present file of the same number is another one.
-        if client.snapshot().is_some() || Box::pin(self.is_script(caller, file, core)).await {
+        if client.snapshot().is_some() {
             return Ok(None);
+        } else if Box::pin(self.is_script(caller, file, core)).await {
+            return Ok(Some(Run::Script));
         }
-        let run = client.hold_to_run(file.ino);
+        let _held = client.hold_to_run(file.ino);
         client.use_program(file, ProgramUse::Run).await?;
-        Ok(Some(run))
+        Ok(Some(Run::Locked { _held }))
     }
 
     /// For a file that has just been opened for writing.

@@ -17,7 +17,7 @@ use std::{
 
 use rankfs_proto::{
     Caller, Errno, Handle, Ino, Instant, RankId,
-    lock::{HOLDERS_TIME, RIVALS_TIME},
+    lock::{HOLDERS_TIME, MAX_IDLE_PROGRAMS, RIVALS_TIME},
     mark,
     ops::{Change, Outcome, ProgramUse, UseStep},
     probe::Breach,
@@ -66,7 +66,7 @@ struct Lock {
     is_running: bool,
     /// Changes of the file wait for it, since the rank has refused one beside a runner's lock.
     barred_changes: Option<Patience>,
-    /// It is in somebody's way, and goes as soon as its use has ended.
+    /// It is in somebody's way, or one too many, and goes as soon as its use has ended.
     is_wanted: bool,
     /// If its use goes on, the file's rank must be told so.
     must_renew: bool,
@@ -335,6 +335,8 @@ impl ClientMachine {
             lock.is_running = how == ProgramUse::Run && is_in_use;
             lock.calls.drain(..).for_each(|(call, _)| self.env.finish(call, Ok(Value::Done)));
         }
+        let has_no_room = lock.idle_since.is_none() && self.env.programs.locks.len() >= MAX_IDLE_PROGRAMS;
+        lock.is_wanted |= has_no_room && !is_in_use && lock.session.is_some() && now >= lock.idle_at;
         let next = lock.next_request(how, now).filter(|_| lock.request.is_none());
         let is_needless = lock.session.is_none() && lock.request.is_none() && next.is_none();
         let unused = lock.session.filter(|_| !is_in_use && lock.request.is_none() && next.is_none());

@@ -281,6 +281,28 @@ pub fn an_idle_lock_lapses_with_no_wait_and_no_eviction() {
     }
 }
 
+/// B2423.
+#[test]
+fn the_first_of_thousands_of_idle_locks_lapses_too() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let makings =
+        (0..2100).map(|nth| scene.begin(C, make_with_mode(dir, nth.to_string(), Kind::File, 0o755)));
+    let makings: Vec<_> = makings.collect();
+    makings.iter().for_each(|&call| _ = scene.finish(call));
+    let tools: Vec<_> = makings.into_iter().map(|call| scene.made(call)).collect();
+    scene.run_for(seconds(1));
+    for &tool in &tools {
+        assert_eq!(scene.try_to(A, Run, tool, 1000), Ok(()));
+        scene.end_use(A, tool, Run);
+    }
+    scene.run_for(millis(100));
+    scene.cut_off(A);
+    for tool in [tools[0], tools[2099]] {
+        assert_eq!(scene.try_to(B, Write, tool, 100), Ok(()));
+    }
+}
+
 #[test]
 fn a_lock_that_was_given_back_holds_nobody_up_after_a_takeover_or_a_move() {
     for upheaval in UPHEAVALS {

@@ -121,3 +121,22 @@ async fn an_opening_that_ends_leaves_no_lock_however_many_it_had_or_was_waiting_
     assert_eq!(waited, Err(Errno::BadDescriptor));
     last.try_lock(everything(3)).await.unwrap();
 }
+
+/// B2424. The kernel reads a file's first bytes some time after it has opened it to run it.
+#[tokio::test]
+async fn a_script_that_becomes_half_a_program_as_it_is_started_is_not_run() {
+    let rig = Rig::start(1, 0).await;
+    let (dir, writer, runner) = (rig.dir_on("/a", 0).await, rig.client().await, rig.client().await);
+    let (files, access) = (Files::new(writer.client().clone()), Access::from_flags(libc::O_WRONLY));
+    let (file, _) = files.create(writer.caller(), (dir, b"tool"), 0o755, access, true).await.unwrap();
+    file.write(0, b"#!/bin/sh\n").await.unwrap();
+    file.fsync().await.unwrap();
+
+    let (files, access) =
+        (Files::new(runner.client().clone()), Access { execute: true, ..Access::default() });
+    let (start, _) = files.open(runner.caller(), file.handle(), access).await.unwrap();
+    assert_eq!(start.read(0, 4).await.unwrap(), &b"#!/b"[..]);
+    file.write(0, b"\x7fELF").await.unwrap();
+    file.fsync().await.unwrap();
+    assert_eq!(start.read(0, 4096).await, Err(Errno::TextBusy));
+}
