@@ -31,4 +31,6 @@
 **The price.** A private mount was faster: at `976ac3fd` the pipeline took 3.3 times the disk's time on one, against 4.4. It also lacked C33.
 
 ## The tests
+The cases of private PID namespaces also passed on an emulated Linux 6.1, by hand.
+
 Cases of mounts that no longer start were deleted. But many had used such a mount only to reach the code for unknown calls, which io_uring and programs of 32 bits still need. Those are kept, on a debug build that knows no caller's call (`Breach::CallsAreUnknown`), with the same limits. So is the condition, which is now `unknown-calls`.

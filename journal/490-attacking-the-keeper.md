@@ -5,7 +5,7 @@ A model that had not written [the keeper](492-a-keeper-outlives-the-mount.md) re
 ## Found
 | Find | Where it stands |
 |---|---|
-| A file with a write lease (`F_SETLEASE`) kept its pages. The sweeper's `open` must not wait, and so fails | Reported to its author. See [A1014](bug-A1014-a-job-reads-under-a-lost-lock.md) |
+| A file with a write lease (`F_SETLEASE`) kept its pages. The sweeper's `open` must not wait, and so fails | Mended by its author, and the trial then passed |
 | If the whole `logs` folder is replaced, the mount does not write to the new one | Left. Only renaming the file is promised |
 | Not the keeper's: 8,000 open files stalled the mount before it could be killed | [B2443](bug-B2443-many-open-files-stall-a-mount.md), mended |
 
@@ -26,3 +26,8 @@ A guess that was wrong: a new mount might evict the old one during the hold, bef
 **The changed tests** are as strict as before. B29's now kills the keeper too, which it must to stage its hang, and A1014's has only lost its mark.
 
 **Not tried:** a slow link's hold of 34 s, a real OOM kill, systemd, and older kernels.
+
+## Borrowed connections
+The same tester tried [493](493-the-sender-reads-its-answer.md), and found no wrong answer.
+- Jobs made 2,660 small files by random writes, truncations, holes and syncs, some on both nodes, and read each back on both. For 1,673 of them the mounts were being paused, and rank 0 killed.
+- One job made directories on a core where two others computed in bursts, so that a starved poller might keep a connection quiet. A bystander's longest `mkdir` and `rmdir` took 93 and 78 ms, against 48 and 47 without borrowing. The medians and the 99th percentiles were alike. The machine's load was over 100, so that may be noise.
