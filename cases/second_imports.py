@@ -50,12 +50,20 @@ def what_has_changed_on_both_sides_is_reported_and_left(cluster, a, _):
     before = shell(cluster, LOOK, a)
     failures = [run_again(cluster)["failed"] for _ in range(2)]
     is_left = shell(cluster, LOOK, a) == before
-    shell(cluster, "mv g mine", a / "lab")
+    shell(cluster, "mv a/lab/g a/lab/mine; cp -a old/g a/lab/g")
     failures.append(run_again(cluster)["failed"])
-    has_arrived = (a / "lab/g").read_text() == "g\nnew\n"
     failures.append(run_again(cluster, "--overwrite")["failed"])
     missing = set(names(cluster.folder / "old")) - set(names(a / "lab"))
-    return is_left and has_arrived and failures == [4, 4, 3, 0] and not missing, f"{failures}; missing: {missing}"
+    return is_left and failures == [4, 4, 3, 0] and not missing, f"{failures}; missing: {missing}"
+
+
+@case("A2373")
+def a_file_that_has_been_reported_does_not_come_back_once_a_user_renames_it(cluster, a, _):
+    shell(cluster, FIRST_RUN + "echo more >> a/lab/f")
+    first = run_again(cluster)
+    (a / "lab/f").rename(a / "lab/mine")
+    second = run_again(cluster)
+    return (first["failed"], second["kept"]) == (1, 1) and not (a / "lab/f").exists(), f"{first}, {second}"
 
 
 @case("A2373")

@@ -15,7 +15,7 @@ use super::{
     attributes::{self, pass_on_read, times_of},
     contents,
     links::Shared,
-    merge::WRITTEN,
+    merge::written,
     origins::may_let_more_in,
     records::Arrival,
     source::{Original, Xattrs},
@@ -202,7 +202,7 @@ impl Importer {
             !matches!(found.core.kind, Kind::File | Kind::Symlink) || found.core.lacks_contents();
         ensure!(
             self.options.overwrite || holds_nothing || place.stamp.is_on(&self.client, found).await?,
-            WRITTEN
+            written(place)
         );
         Ok(Some(found))
     }

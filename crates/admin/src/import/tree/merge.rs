@@ -26,13 +26,15 @@ use super::{
 #[error("it has been {0} in rankfs")]
 pub struct Kept(pub &'static str, pub Option<State>);
 
-/// Something else than the original's copy has its name.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}: move that away, or use --overwrite")]
-pub struct InTheWay(pub &'static str);
+/// To move the copy away is no remedy: that is a rename like any user's, and is kept too.
+const REMEDY: &str = "make the two the same by hand, or use --overwrite";
+const BOTH_HAVE_CHANGED: &str = "its source has changed, and so have its copy's attributes";
 
-pub const WRITTEN: InTheWay = InTheWay("a file that was written in rankfs, or moved there, has its name");
-const BOTH_HAVE_CHANGED: InTheWay = InTheWay("its source has changed, and so have its copy's attributes");
+/// For a name that holds contents which no import has put there.
+pub fn written(place: &Place) -> String {
+    let remedy = if place.arrival.is_some() { REMEDY } else { "move that away, or use --overwrite" };
+    format!("a file that was written in rankfs, or moved there, has its name: {remedy}")
+}
 
 pub struct Guarded {
     pub has_changed: bool,
@@ -61,7 +63,6 @@ impl Importer {
         let (arrival, found) = match (place.arrival, &place.found) {
             (None, None) => return Ok(()),
             (None, Some(found)) => return self.spare_unrecorded(original, place, found).await,
-            (Some(arrival), None) if arrival.is_contested => return Ok(()),
             (Some(arrival), None) => {
                 ensure!(
                     state_of_all(&place.name, original).await? == arrival.state,
@@ -74,7 +75,10 @@ impl Importer {
         if found.core.kind == Kind::Directory {
             let is_its_copy = Look::of_directory(found.handle) == arrival.look
                 || origins::is_copy_of(&self.client, original, found).await?;
-            ensure!(is_its_copy, InTheWay("another directory has its name"));
+            ensure!(
+                is_its_copy,
+                "another directory has its name: move its copy back there, or use --overwrite"
+            );
             return Ok(());
         }
         let (look, wanted) = (self.look_at(found).await?, self.look_of(original)?);
@@ -83,13 +87,13 @@ impl Importer {
             return Ok(());
         }
         let has_contents = matches!(found.core.kind, Kind::File | Kind::Symlink);
-        ensure!(!has_contents || place.stamp.is_on(&self.client, found).await?, WRITTEN);
-        ensure!(wanted == arrival.look, BOTH_HAVE_CHANGED);
-        ensure!(found.core.kind == original.core.kind, WRITTEN);
+        ensure!(!has_contents || place.stamp.is_on(&self.client, found).await?, written(place));
+        ensure!(wanted == arrival.look, "{BOTH_HAVE_CHANGED}: {REMEDY}");
+        ensure!(found.core.kind == original.core.kind, written(place));
         // A new name at the source moves only its ctime. So does a write that sets its time back.
         let state = State::of(&place.name, original);
         if found.core.kind == Kind::File && (state != arrival.state || self.options.checksum) {
-            ensure!(self.is_the_same(original, found).await?, BOTH_HAVE_CHANGED);
+            ensure!(self.is_the_same(original, found).await?, "{BOTH_HAVE_CHANGED}: {REMEDY}");
         }
         bail!(Kept("given other attributes", Some(state)))
     }
@@ -106,7 +110,7 @@ impl Importer {
             && self.records.note(found, UNFINISHED).await?.is_none();
         ensure!(
             !may_be_a_users,
-            InTheWay("its copy differs, and has been changed in rankfs later than its source")
+            "its copy differs, and has been changed in rankfs later than its source: {REMEDY}"
         );
         Ok(())
     }

@@ -26,7 +26,7 @@ const NAMES: &[u8] = b"trusted.rankfs.origin.names";
 pub const LOOK: &[u8] = b"trusted.rankfs.origin.look";
 /// An inode has this while a run changes its attributes in several steps.
 pub const UNFINISHED: &[u8] = b"trusted.rankfs.origin.unfinished";
-/// About 650 names. The rest of a directory's room for attributes is its users'.
+/// About 680 names. The rest of a directory's room for attributes is its users'.
 const MOST_INLINE_BYTES: usize = 16 << 10;
 const PART_BYTES: usize = 8 << 20;
 
@@ -78,8 +78,6 @@ impl State {
 pub struct Arrival {
     pub look: Look,
     pub state: State,
-    /// What has the name here has been reported as being in the way. So if the name is free, that was done to let the original in.
-    pub is_contested: bool,
 }
 
 /// By the digests of the names.
@@ -186,11 +184,10 @@ fn a_record_and_its_digests_stay_as_they_have_been_stored() {
     let core = Core { uid: 7, gid: 8, size: 9, ..Core::new(Kind::File, 0o640) };
     let xattrs = Xattrs::from([(rankfs_proto::Name::new("user.a"), Bytes::from("b"))]);
     let look = Look::of(&core, &xattrs, Timestamp { seconds: 10, nanos: 11 });
-    let arrivals =
-        Arrivals::from([(digest_of(b"name"), Arrival { look, state: State([1; 8]), is_contested: true })]);
+    let arrivals = Arrivals::from([(digest_of(b"name"), Arrival { look, state: State([1; 8]) })]);
     let hex = |stored: Stored| {
         String::from_iter(postcard::to_stdvec(&stored).unwrap().iter().map(|it| format!("{it:02x}")))
     };
-    assert_eq!(hex(Stored::Inline(arrivals)), "0001d5774ac2cd4e350cfa92d80cba33d520010101010101010101");
+    assert_eq!(hex(Stored::Inline(arrivals)), "0001d5774ac2cd4e350cfa92d80cba33d5200101010101010101");
     assert_eq!(hex(Stored::InThePool { hash: 5, parts: 2 }), "010502");
 }

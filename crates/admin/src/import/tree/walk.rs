@@ -13,7 +13,7 @@ use super::{
     Importer,
     attributes::{pass_on_read, times_of},
     files::Place,
-    merge::{InTheWay, Kept},
+    merge::Kept,
     records::{Arrival, Arrivals, Look, Record, State, digest_of},
     review::Names,
     source::{Changed, Original},
@@ -65,7 +65,7 @@ impl Directory {
 
     fn note(&self, name: &[u8], look: Look, state: State) {
         let mut met = self.met.lock();
-        met.arrivals.insert(digest_of(name), Arrival { look, state, is_contested: false });
+        met.arrivals.insert(digest_of(name), Arrival { look, state });
         met.state = met.state.plus(state);
     }
 }
@@ -121,8 +121,7 @@ impl Importer {
     fn fail(&self, dir: &Directory, name: &[u8], error: &anyhow::Error) {
         self.tally.fail(&dir.path_of(name), error);
         if let Some(old) = dir.arrival_of(name) {
-            let is_contested = old.is_contested || error.is::<InTheWay>();
-            dir.met.lock().arrivals.insert(digest_of(name), Arrival { is_contested, ..old });
+            dir.met.lock().arrivals.insert(digest_of(name), old);
         }
     }
 
@@ -197,7 +196,7 @@ impl Importer {
         Box::pin(async move {
             match (self.import_latest(&dir, &name, original).await, dir.arrival_of(&name)) {
                 (Ok(done), _) => done.into_iter().for_each(|done| self.tally.count(done)),
-                (Err(why), Some(Arrival { look, state, .. })) if why.is::<Kept>() => {
+                (Err(why), Some(Arrival { look, state })) if why.is::<Kept>() => {
                     self.tally.keep(&dir.path_of(&name), &why);
                     dir.note(&name, look, why.downcast_ref().and_then(|Kept(_, now)| *now).unwrap_or(state));
                 }
