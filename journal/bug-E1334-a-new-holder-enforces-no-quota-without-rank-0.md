@@ -23,3 +23,5 @@ That journals nothing while rank 0 polls. Journaling the usage all the time, to 
 `successors_know_what_dead_holders_added_while_rank_0_was_down` failed before, and does with the breach `ForgottenUnreportedUsage`. `what_a_holder_and_its_successor_both_tell_counts_once` guards the other side. The store's format became 15.
 
 **The limit.** Nobody tells a new holder about a rank that has no holder while rank 0 has none either. It also misses what a holder added in the half second after its last poll, if it died then. [The guide](../docs/quotas.md) allows for both.
+
+**Checked** by a model that did not write it, by reading. The changed test asserts what the open one did, and its breach fails it. The journaled usage is dropped by the same poll that clears the one in memory, and a word from an earlier epoch cannot replace a later one.

@@ -17,3 +17,5 @@ So a turn that ends in such a write may be longer than the old check allowed, by
 **Cost.** None.
 
 **Test.** `seeds::a_hostile_replay_keeps_to_the_bound_on_a_turn` failed before. A change to the protocol deals that seed anew, so the budget has a unit test too.
+
+**Checked** by a model that did not write it, by reading. The bound on one kind of turn is looser, as said above, and no work has left the check: the peak beside a budget is kept across tasks and turns. Besides writes, the posting of a directory's names counts in that way, and has the same bound.
