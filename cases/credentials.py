@@ -6,11 +6,13 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 
 from full import soon
+from outages import DATA, own_ceph, tool
 from retention import wait_until
-from rig import case, expected_to_fail, sync
+from rig import by_hand, case, on, sync
 from snap_answers import nft
 
 
@@ -89,6 +91,8 @@ def a_mount_leaves_a_revoked_monitor_that_hides_from_the_daemons(cluster, a, b):
     rule = f"add rule ip hide out meta skgid 0 tcp flags == syn tcp dport {address.split(':')[1]} reject"
     nft(f"add table ip hide; add chain ip hide out {{ type filter hook output priority 0; }}; {rule}")
     monitor, own_folder = start_unwitting_monitor(cluster), cluster.command[-1]
+    # As if the data pool were silent, so that only a server can tell the mount.
+    next((cluster.folder / "cluster/store").rglob("revoked-credentials")).unlink()
     cluster.command[-1] = node
     os.setgid(4321)
     guided = cluster.mount("guided")
@@ -102,12 +106,29 @@ def a_mount_leaves_a_revoked_monitor_that_hides_from_the_daemons(cluster, a, b):
 
 
 @case("H1520")
-@expected_to_fail
 def no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it(cluster, a, b):
     node, monitor = issue_with_only_that_monitor(cluster, "node"), start_unwitting_monitor(cluster)
     client = subprocess.Popen([cluster.binary, "--cluster", node, "fs", "mkdir", "/new"], stderr=subprocess.DEVNULL)
     soon(lambda: client.poll() is not None)
     return client.returncode != 0, f"the client ended with {client.returncode}, and the monitor with {monitor.poll()}"
+
+
+@case("H1520")
+@by_hand
+@on(own_ceph())
+def the_c_library_believes_no_monitor_that_the_data_pool_calls_revoked(cluster, a, b):
+    """It must learn that without loading librados. Ceph has only 2 s to answer, so this needs a quiet machine."""
+    program = """import ctypes, sys
+status = ctypes.CDLL(sys.argv[1]).rankfs_connect(sys.argv[2].encode(), None, ctypes.byref(ctypes.c_void_p()))
+print(status, "librados" in open("/proc/self/maps").read())"""
+    words = [sys.executable, "-c", program, cluster.binary.parent / "librankfs.so", cluster.folder / "cluster"]
+    seen = [subprocess.check_output(words, text=True).split()]
+    digest, names = ctypes.CDLL("libxxhash.so.0").XXH3_64bits, b"\x01\x07monitor"
+    digest.restype = ctypes.c_uint64
+    (cluster.folder / "list").write_bytes(names + digest(names, len(names)).to_bytes(8, "little"))
+    tool(cluster, "rados", "--pool", DATA, "put", "revoked-credentials", cluster.folder / "list")
+    seen.append(subprocess.check_output(words, text=True).split())
+    return seen == [["0", "False"], [str(-errno.ETIMEDOUT), "False"]], str(seen)
 
 
 @case("C1519")

@@ -1,6 +1,6 @@
 # H1520. A revoked monitor is trusted by all that dial it
 
-State: open for a client that has just started. The rest is mended
+State: mended, with a limit
 
 **How it showed.** A monitor was stopped, revoked and started again. The holders reported to it, with their busiest paths, and a client took its rank map.
 
@@ -14,10 +14,17 @@ State: open for a client that has just started. The rest is mended
 
 **Cost.** One short message on each of a client's connections, and one a minute. A revoked monitor that reads another store no longer learns of its revocation from the servers, and so runs on.
 
-**What is left.** A client or command that has just started believes a revoked monitor until it reaches a server. Its own folder is the same before and after the revocation, and the monitor can say just what it said before. Requiring a second monitor would stop every client while only one answers, and fail against two revoked ones. Take that address off the list of monitors.
+**A client that has just started** believed a revoked monitor until it reached a server. Its own folder is the same before and after the revocation, and the monitor can say just what it said before. This entry once said that no mend exists. But a client can also read the data pool, which has a list of the revocations. Mounts, commands and the C library now read that before they dial (`client/src/revocations.rs`).
 
-**Tried.** This entry once said that no mend exists. But a client can also read the data pool, which has a list of the revocations. Reading that before believing a monitor worked for mounts and commands.
-In the C library it made a program abort inside librados, if it exited while Ceph was silent and the connection was still being made. It also gives every short program a connection to Ceph, and proves nothing while the pool is silent.
-That code was lost before it was merged. A way left is to read the list in a child process.
+| Tried or weighed | |
+|---|---|
+| Requiring a second monitor | It would stop every client while only one answers, and fail against two revoked ones |
+| Reading the list in the client's own process | In the C library it made a program abort inside librados, if it exited while Ceph was silent and the connection was still being made |
+| **Reading it in a child, which ends after 2 s** | Chosen. It is the helper that the library already has for exit handlers |
 
-**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` is expected to fail.
+On RADOS, 20 runs of `rankfs fs stat /` took 1.44 to 1.61 s, against 0.66 to 0.79 without. That is three runs each, in turn, of a debug build on a busy machine. So each start costs about 40 ms and one login to Ceph, and 2 s while the data pool is silent.
+
+**The limit.** If the list cannot be read in that time, the client goes on as before, since names must be served while the data pool is out. So does one that has no program named `rankfs` beside it.
+`status`, and the orders that go straight to the monitors, do not read it: they are needed when Ceph is in trouble. So still take that address off the list of monitors.
+
+**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` failed before. The case of a mount that leaves such a monitor now deletes the pool's list first, or it could not be staged.

@@ -1,14 +1,11 @@
-//! A second list of the revoked credentials, in the data pool. The rank map has the one that counts, but a restore
-//! replaces that with an older one, and may find it lost.
+//! Keeping [the data pool's list](rankfs_client::revocations) of the revoked credentials.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow};
+pub(crate) use rankfs_client::revocations::OBJECT;
 use rankfs_store::{SharedStore, StoreError};
-use xxhash_rust::xxh3::xxh3_64;
 
-/// No client's Ceph key may write to this name.
-pub(crate) const OBJECT: &str = "revoked-credentials";
 const TRIES: u32 = 32;
 
 /// Adds these to the list, and returns all of it.
@@ -24,8 +21,7 @@ pub async fn remember(data: &SharedStore, names: impl Iterator<Item = String>) -
         if known.is_superset(&names) {
             return Ok(known);
         }
-        let mut bytes = postcard::to_extend(&(&known | &names), Vec::new())?;
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let bytes = rankfs_client::revocations::encode(&(&known | &names));
         let written = match guard {
             Some(guard) => data.swap(OBJECT, guard, bytes.into()),
             None => data.create(OBJECT, 0, bytes.into()),
@@ -47,8 +43,7 @@ pub(crate) async fn find_damage(data: &SharedStore) -> Result<Option<String>> {
 }
 
 fn decode(bytes: &[u8]) -> Result<BTreeSet<String>> {
-    let sound = bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash);
-    sound.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(|| {
+    rankfs_client::revocations::decode(bytes).ok_or_else(|| {
         anyhow!(
             "the object `{OBJECT}` in the data pool is damaged: delete it, and revoke again whatever has been revoked"
         )

@@ -12,6 +12,7 @@ pub mod file;
 mod lock_set;
 pub mod machine;
 mod paths;
+pub mod revocations;
 pub mod sealing;
 mod user;
 

@@ -3,11 +3,13 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalStore, Login, RadosStore, Reserve, SetupError, SharedStore};
+use crate::{LocalStore, Login, RadosStore, Reserve, SetupError, SharedStore, StoreError, rados};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
@@ -74,6 +76,21 @@ impl StoreConfig {
     /// The data pool, whoever it belongs to. Opening it blocks the thread.
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
         self.open(Pool::Data, Reserve::Spared)
+    }
+
+    /// Reads one object of the data pool, and leaves nothing running or open. Ceph is given only so much time.
+    pub async fn glance_at_data(&self, object: &str, patience: Duration) -> Result<Bytes, StoreError> {
+        match self.clone() {
+            Self::Local { dir } if !dir.join("data").is_dir() => Err(StoreError::Missing),
+            Self::Local { .. } => {
+                let store = self.open_data().map_err(|error| StoreError::Unknown(error.to_string()))?;
+                Ok(store.load(object).await?.0)
+            }
+            Self::Rados { ceph_conf, user, keyring, data_pool, .. } => {
+                rados::glance(Login { ceph_conf, user, keyring }, data_pool, object.to_owned(), patience)
+                    .await
+            }
+        }
     }
 
     pub(crate) fn open(&self, pool: Pool, reserve: Reserve) -> Result<SharedStore, SetupError> {

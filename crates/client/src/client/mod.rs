@@ -17,6 +17,7 @@ mod syncs;
 mod watches;
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{Arc, Weak, atomic::AtomicBool},
     time::Duration,
@@ -63,6 +64,10 @@ pub struct Options {
     pub is_command: bool,
     /// See [`Config::dies_with_its_callers`].
     pub dies_with_its_callers: bool,
+    // Off by default, which spares benchmarks' and checkers' many clients a connection to Ceph each. Mounts, commands and the C
+    // library turn it on, as must any client that serves users. See journal bug-H1520.
+    /// It reads the [list of revocations](crate::revocations) before it believes a monitor.
+    pub reads_revocations: bool,
 }
 
 impl Default for Options {
@@ -74,6 +79,7 @@ impl Default for Options {
             snapshot: None,
             is_command: false,
             dies_with_its_callers: false,
+            reads_revocations: false,
         }
     }
 }
@@ -89,6 +95,7 @@ struct Cluster {
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
     data_watch: Watch,
+    revoked: tokio::sync::OnceCell<Arc<BTreeSet<String>>>,
     /// A mount has begun to serve though the data pool was silent, so that must yet give this proof.
     is_unproven: AtomicBool,
     proof: tokio::sync::OnceCell<()>,
@@ -139,6 +146,7 @@ impl Connector {
             options,
             data: <_>::default(),
             data_watch: <_>::default(),
+            revoked: <_>::default(),
             is_unproven: <_>::default(),
             proof: <_>::default(),
         })))
@@ -174,7 +182,11 @@ impl Connector {
             Some(sibling) => sibling.machine(|machine| machine.sibling(config)),
             None => ClientMachine::new(config),
         };
-        let shell = Shell::new(machine, cluster.credential.clone(), cluster.data_watch.clone(), mapped);
+        let mut shell = Shell::new(machine, cluster.credential.clone(), cluster.data_watch.clone(), mapped);
+        if cluster.options.reads_revocations {
+            let read = async || Arc::new(crate::revocations::known_to(&cluster.pools.store).await);
+            shell.revoked = cluster.revoked.get_or_init(read).await.clone();
+        }
         let (stopped, pacing) = (shell.stopped.clone(), shell.pacing.clone());
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {

@@ -54,6 +54,8 @@ pub(super) struct Shell {
     pub pacing: Arc<Pacing>,
     pub threads_to_name: Option<SyncSender<u32>>,
     pub last_chance: Option<&'static AtomicU64>,
+    /// The credentials that were known to be revoked at its start.
+    pub revoked: Arc<std::collections::BTreeSet<String>>,
     credential: Credential,
     data_watch: Watch,
     next_look: Instant,
@@ -85,6 +87,7 @@ impl Shell {
             pacing: Arc::default(),
             threads_to_name: None,
             last_chance: None,
+            revoked: Arc::default(),
             credential,
             data_watch,
             next_look: Instant(0),
@@ -199,6 +202,10 @@ impl Shell {
 
 impl Machine for Shell {
     type Done = ();
+
+    fn knows_revoked(&self, credential: &str) -> bool {
+        self.revoked.contains(credential)
+    }
 
     fn handle(&mut self, now: Now, event: Event<()>, out: &mut Vec<Effect<()>>) {
         let is_shut_out = matches!(event, Event::Closed { .. }) && self.credential.has_ended();

@@ -97,7 +97,7 @@ impl Connection {
             match operation.await {
                 Err(StoreError::Unknown(_)) if exit::has_shut_down() => {
                     let (login, pool) = (self.login.clone(), self.current.read().name.clone());
-                    Errand { login, pool, identity: self.identity(), object, action }.send(input).await
+                    Errand { login, pool, identity: Some(self.identity()), object, action }.send(input).await
                 }
                 result => result,
             }

@@ -2,6 +2,9 @@
 //!
 //! A program's own exit handlers and static destructors may run after librados's, and may still close its files. That
 //! library cannot be started again in the same process, so each transfer is then made by a run of the `rankfs` program.
+//!
+//! The same helper makes a [read that may be given up](glance). A connection that is still being made cannot be, and would abort
+//! a program that exits.
 
 use std::{
     ffi::OsStr,
@@ -40,7 +43,7 @@ pub struct Errand {
     pub login: Login,
     pub pool: String,
     /// The Ceph cluster's id and the pool's. The same names may lead to another by now.
-    pub identity: (Vec<u8>, i64),
+    pub identity: Option<(Vec<u8>, i64)>,
     pub object: String,
     pub action: Action,
 }
@@ -49,6 +52,19 @@ pub struct Errand {
 pub enum Action {
     Read { offset: u64, length: usize },
     Create { epoch: u64 },
+    Glance { patience: Duration },
+}
+
+/// Reads a whole object, or fails once `patience` is over. This process does not connect to Ceph.
+pub async fn glance(
+    login: Login,
+    pool: String,
+    object: String,
+    patience: Duration,
+) -> Result<Bytes, StoreError> {
+    let errand = Errand { login, pool, identity: None, object, action: Action::Glance { patience } };
+    let read = off_thread(move || errand.start_helper(&[])).await;
+    read.unwrap_or_else(|error| Err(StoreError::Unknown(format!("its helper failed: {error}"))))
 }
 
 impl Errand {
@@ -91,11 +107,12 @@ impl Errand {
     fn run(&self, input: Bytes) -> Result<Bytes, StoreError> {
         let store = RadosStore::connect(&self.login, &self.pool)
             .map_err(|error| StoreError::Unknown(error.to_string()))?;
-        if store.0.identity() != self.identity {
+        if self.identity.as_ref().is_some_and(|it| *it != store.0.identity()) {
             return Err(StoreError::Foreign(format!("the pool {:?} is no longer the same", self.pool)));
         }
         match self.action {
             Action::Read { offset, length } => block_on(store.read(&self.object, offset, length)),
+            Action::Glance { .. } => block_on(store.load(&self.object)).map(|(bytes, _)| bytes),
             Action::Create { epoch } => {
                 block_on(store.create(&self.object, epoch, input)).map(|()| Bytes::new())
             }
@@ -107,7 +124,9 @@ impl Errand {
 pub fn run_exit_helper(errand: &str) -> io::Result<()> {
     let (errand, mut input): (Errand, _) = (serde_json::from_str(errand)?, Vec::new());
     io::stdin().read_to_end(&mut input)?;
-    thread::Builder::new().spawn(end_with_the_program)?;
+    let patience =
+        if let Action::Glance { patience } = errand.action { patience.as_millis() as i32 } else { -1 };
+    thread::Builder::new().spawn(move || end_with_the_program(patience))?;
     let (result, mut output) = (errand.run(input.into()), io::stdout());
     writeln!(output, "{}", serde_json::to_string(&result.as_ref().map(Bytes::len))?)?;
     output.write_all(&result.unwrap_or_default())?;
@@ -115,12 +134,13 @@ pub fn run_exit_helper(errand: &str) -> io::Result<()> {
 }
 
 /// In an outage it would stay for as long as that lasts, with the program's descriptors, and so with their locks.
-fn end_with_the_program() {
+/// It also ends after so many milliseconds, unless that is -1.
+fn end_with_the_program(patience: i32) {
     // A pipe reports the end of its reader, whatever it is asked.
     let mut output = libc::pollfd { fd: libc::STDOUT_FILENO, events: 0, revents: 0 };
     // SAFETY: `poll` is given one structure, and `_exit` runs no handlers.
     unsafe {
-        while libc::poll(&mut output, 1, -1) < 1 {}
+        while libc::poll(&mut output, 1, patience) < 0 {}
         libc::_exit(1)
     }
 }
