@@ -17,7 +17,7 @@
  * On a full store, writes give -ENOSPC. Bytes that had been accepted are kept in memory until there is room,
  * and closes and syncs give -ENOSPC meanwhile. rankfs_disconnect waits until they have landed. To give them up,
  * remove or empty their file. A client's first write waits until it has reached the data pool, and gives -EIO
- * if that is not set up for it.
+ * if that is not set up for it. On RADOS, a program can crash if one thread exits while another is in that wait.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside

@@ -24,3 +24,5 @@ An exit handler cannot do it: librados registers its own during the attempt, and
 **Final mend.** `rankfs_write` accepts no byte until the data pool is connected. It waits through an outage, and gives EIO if the pool is not set up for the client. So no upload ever connects in the background,
 and `finish_connecting` and the main thread's variable are deleted. The open case passes. In `program_exits_as_cephs_monitor_comes_back` the monitor now comes back by a timer, since the write that used to precede that waits for it.
 The price: a program that writes only small files can no longer do so while Ceph is out of its reach. A `rankfs_statfs` that times out still leaves an attempt running, with no bytes at stake.
+
+**The limit.** A program can still exit while *another* of its threads is within that first write. A tester's did so within 0.3 s of starting four writers, and died of SIGSEGV or SIGABRT in 5 of 70 runs of `bec01b4e`, and in 7 of 70 since. No byte had been accepted. The header now says so.
