@@ -18,6 +18,35 @@ assert library.rankfs_connect(sys.argv[2].encode(), None, ctypes.byref(fs)) == 0
 assert library.rankfs_flock(fs, library.rankfs_open(fs, b"/lock", os.O_RDWR, 0), fcntl.LOCK_EX) == 0
 """
 
+# The second library is linked after ours, so its destructor runs later.
+LATE_DESTRUCTOR = "void (*last_words)(void); __attribute__((destructor)) static void end(void) { last_words(); }"
+WRITE_AS_IT_EXITS = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <unistd.h>
+int rankfs_connect(const char *, const char *, void **), rankfs_open(void *, const char *, int, int), rankfs_fsync(void *, int);
+long rankfs_write(void *, int, const void *, size_t, long);
+extern void (*last_words)(void);
+static void *fs;
+static int file;
+static ssize_t store(void *cookie, const char *bytes, size_t length) {
+    return rankfs_write(fs, file, bytes, length, -1) < 0 || rankfs_fsync(fs, file) ? 0 : length;
+}
+static void destruct(void) { store(NULL, "destructor\n", 11); }
+static void *read_for_ever(void *stream) { fgetc(stream); return NULL; }
+int main(int count, char **words) {
+    int ends[2];
+    pthread_t reader;
+    if (rankfs_connect(words[1], NULL, &fs) || pipe(ends)) return 1;
+    file = rankfs_open(fs, "/log", O_CREAT | O_WRONLY | O_APPEND, 0644);
+    pthread_create(&reader, NULL, read_for_ever, fdopen(ends[0], "r"));
+    last_words = destruct;
+    return fputs("stream\n", fopencookie(NULL, "a", (cookie_io_functions_t){.write = store})) < 0;
+}
+"""
+
 
 def appears(words, log):
     until = time.monotonic() + 60
@@ -38,6 +67,17 @@ def a_program_that_exits_without_disconnecting_leaves_no_lock(cluster, a, _):
                 break
             time.sleep(0.1)
     return not is_held, f"its lock is still held: {is_held}"
+
+
+@case("G2340")
+def a_programs_last_writes_come_before_its_goodbye(cluster, a, _):
+    late, program = cluster.folder / "late.so", cluster.folder / "program"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", late], input=LATE_DESTRUCTOR, text=True, check=True)
+    build = ["cc", "-o", program, "-xc", "-", "-xnone", cluster.binary.parent / "librankfs.so", late]
+    subprocess.run(build, input=WRITE_AS_IT_EXITS, text=True, check=True)
+    libraries = {"LD_LIBRARY_PATH": str(cluster.binary.parent)}
+    subprocess.run([program, cluster.folder / "cluster"], env=libraries, timeout=60, check=True)
+    return (a / "log").read_text() == "destructor\nstream\n", repr((a / "log").read_text())
 
 
 @case("G630")

@@ -8,7 +8,8 @@ State: mended
 
 **Mend.** That census is now such a reason (`rank/src/background/mod.rs`). And the library ends its clients' sessions as the program exits (`capi/src/exit.rs`).
 
-- The goodbye is in `.fini_array`, not in `atexit`. A handler that the program had registered before it connected would run after ours, and find its client closed.
+- The goodbye is not in `atexit`. A handler that the program had registered before it connected would run after ours, and find its client closed.
+- **My first version ran it from `.fini_array`, and lost data.** A tester, a model, put a stream of `fopencookie` over the library and returned from `main`. `exit` flushes streams after all destructors, so the last line was refused, with a status of 0. The destructor now only queues a last handler, which does that flush itself first.
 - It saves no bytes of open files. On RADOS a write at exit needs another process, and the header has always said to close files first.
 - A call that another thread makes meanwhile may fail. That thread is held, so that it cannot change the exit status.
 
@@ -16,4 +17,4 @@ State: mended
 
 **Cost.** A node that is cut off for 45 s during a purge loses its locks, as it would beside a seal. A batch still waits up to 45 s for a killed program, or 66 s at a crowded rank.
 
-**Tests.** `expiry::a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted` in the simulator, and the case of G2340 in `cases/long_waits.py`.
+**Tests.** `expiry::a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted` in the simulator, and the cases of G2340 in `cases/long_waits.py`.

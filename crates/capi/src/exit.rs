@@ -3,6 +3,8 @@
 //! The ranks would otherwise take it for a node that may only be cut off. Its locks would last, and every census would wait for it.
 
 use std::{
+    ffi::{c_int, c_void},
+    ptr,
     sync::{OnceLock, mpsc},
     thread,
     time::Duration,
@@ -22,10 +24,18 @@ static CLIENTS: PerProcess<Mutex<Slab<(Client, Files)>>> = PerProcess::new(Mutex
 /// The process, and its thread that called `exit`.
 static EXITING: OnceLock<(u32, libc::pthread_t)> = OnceLock::new();
 
-/// This runs after the program's own exit handlers and static destructors, which may still use their clients.
+// The goodbye must be the last thing that `exit` does, since whatever comes before may still use a client: the program's
+// handlers, then each library's destructors, and then the flush of a stream that writes through us.
 #[used]
 #[unsafe(link_section = ".fini_array")]
-static AT_EXIT: extern "C" fn() = say_goodbye;
+static AT_EXIT: extern "C" fn() = queue_goodbye;
+
+unsafe extern "C" {
+    /// Unlike `atexit`, it does not tie the handler to this library, whose own destructors would run it at once.
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    /// In glibc this is the flush that `exit` ends with. `fflush(NULL)` would wait for a thread that is reading a stream.
+    fn fcloseall() -> c_int;
+}
 
 /// Keeps a client on the list for as long as it lives.
 pub struct Listing(usize);
@@ -43,7 +53,16 @@ impl Drop for Listing {
     }
 }
 
-extern "C" fn say_goodbye() {
+extern "C" fn queue_goodbye() {
+    if !CLIENTS.get().lock().is_empty() {
+        // SAFETY: a library that has clients has threads too, and so is never unloaded.
+        unsafe { on_exit(say_goodbye, ptr::null_mut()) };
+    }
+}
+
+extern "C" fn say_goodbye(_status: c_int, _: *mut c_void) {
+    // SAFETY: `exit` would do the same next.
+    unsafe { fcloseall() };
     let clients: Vec<_> = CLIENTS.get().lock().iter().map(|(_, listed)| listed.clone()).collect();
     if clients.is_empty() {
         return;
