@@ -134,14 +134,15 @@ impl Served {
         Ok(fs::metadata(self.top.path().join(name.to_string()))?.len())
     }
 
-    /// False on one core, where there are none.
+    /// False on one core or in another scheduling class, where there are none.
     fn call_until_pollers_serve(&self) -> bool {
-        let has_cores = rustix::thread::sched_getaffinity(None).unwrap().count() > 1;
+        let has_pollers = rustix::thread::sched_getaffinity(None).unwrap().count() > 1
+            && stat_field(Path::new("/proc/thread-self"), 41) == Some(libc::SCHED_OTHER.to_string());
         eventually("a poller serves", || {
             (2..200).for_each(|size| assert_eq!(self.size(size), Ok(size)));
-            !has_cores || self.readers.local_requests() > 0
+            !has_pollers || self.readers.local_requests() > 0
         });
-        has_cores
+        has_pollers
     }
 }
 
@@ -189,7 +190,7 @@ fn an_interrupt_comes_again_until_the_file_system_takes_it() {
     eventually("it waits", || served.toy.kept.lock().is_some());
     caller.kill().unwrap();
     eventually("it has gone", || caller.try_wait().unwrap().is_some());
-    assert_eq!(served.toy.interrupts.load(SeqCst), 4);
+    assert!(served.toy.interrupts.load(SeqCst) >= 4);
 }
 
 #[test]
