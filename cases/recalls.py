@@ -1,5 +1,6 @@
 """A change recalls only the pages that it alters, and no synced store is lost to an old page."""
 
+import ctypes
 import mmap
 import os
 import random
@@ -57,6 +58,20 @@ def no_synced_store_is_lost_beside_write_backs_of_its_own_page(cluster, a, b):
 def no_synced_store_is_lost_in_a_new_files_first_moments(cluster, a, b):
     lost = sum(count_lost_flags(a, b, [[0], [PAGE]] if n % 2 else everywhere(), 2, f"f{n}") for n in range(20))
     return not lost, f"{lost} of 40 were lost"
+
+
+@case("B2402")
+def no_node_loads_an_old_byte_after_a_syncfs(cluster, a, b):
+    (a / "f").write_bytes(bytes(FLAG + PAGE))
+    mappings = [mmap.mmap(create(node / "f"), 0) for node in (a, b)]
+    file, stale = os.open(cluster.mount("c") / "f", os.O_WRONLY), 0
+    jobs = [start(keep_storing, *work) for work in zip(mappings, everywhere())]
+    for value in range(1, 61):
+        os.pwrite(file, bytes([value]), FLAG)
+        assert ctypes.CDLL(None).syncfs(file) == 0
+        stale += any(mapping[FLAG] != value for mapping in mappings)
+    [(job.kill(), job.join()) for job in jobs]
+    return not stale, f"{stale} of 60 were missed"
 
 
 @case("B44")

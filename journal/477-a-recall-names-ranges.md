@@ -15,6 +15,8 @@ Two nodes map a file and keep storing and syncing. One sets a flag and syncs, an
 
 The two runs of 40 s shared a terminal, so it is unknown which had which count. In files that were under a second old, none of 40 was lost. B382's race, which counts rounds, made 42 in 5 s with the first step, and 68 and 112 with both, at different loads.
 
+In two runs of 5 s each, in turn with the optimised `bec01b4e`, a debug build made 1.4 to 1.9 times as many calls in `writes-and-stores`, and 1.5 times as many in `log-cut`. But 3 to 7 of that race's 20 rounds had a slow call, against 0 or 1. The two slowest that were looked at were truncations of 0.2 s, and the cause was not traced.
+
 ## The design
 - **The rank** works out the pages from the change (`coherence/pages/ranges.rs`), and remembers what each node has dropped. Growth recalls all beyond the new end too, so a log costs one recall until its reader comes back.
 - **The node** keeps its lease on the rest, but takes it again before it gets any new page. That wait is what stops a page from being read again before the change.
@@ -40,7 +42,12 @@ The two runs of 40 s shared a terminal, so it is unknown which had which count. 
 ## What is left
 - A whole file is still recalled for a truncation that shortens it, for which the kernel drops all pages anyway, for a move of its directory between ranks, for an append that cannot be seen, and after a lapse. A sync does not wait for pages that are passed then.
 - After a takeover a node drops all pages if another has changed the file since its own last lease or change ([B2401](bug-B2401-a-takeover-drops-a-lone-writers-pages.md)). A sync that is waiting then ends.
+- A sync can wait up to 45 s for a node that has let it pass, if that falls silent or its write-back waits for room.
 - `munmap` sends no request, so it cannot wait as a sync does.
 
 ## Tests
+On an emulated Linux 6.1, four of the new cases, three older ones and four races passed once each.
 `sim/tests/sim/page_ranges.rs` drives the shipped rank and client beside a model of three kernels, and notices the planted breaches `RangeStaysDropped` and `UntoldPassing`. `cases/recalls.py` has real processes.
+
+## Review
+A model that did not write it checked each byte on three storing nodes and a reader, beside syncs of all kinds, unlocks, holes, growth, cuts, appenders, pauses, takeovers and moves, and with spilled pages. `bec01b4e` failed that 15 times in 593. It found [B2402](bug-B2402-syncfs-does-not-wait-for-passed-pages.md), and that the changed tests are as strict.

@@ -19,5 +19,5 @@ A survey sorted the open bugs into those with a mend, limits of FUSE, and those 
 
 ## B12: requests that hold a whole append
 The mount now asks for 2,304 pages a request. That is 1 MiB, and two more for each of 1,024 buffers. The kernel grants that only if `fs.fuse.max_pages_limit` allows, which exists from Linux 6.13 on, and the packages set it. The mount does not, since it belongs to the whole machine.
-With the default of 256, in an emulated Linux 7.3, the stalled append was torn as before.
+With the default of 256, in an emulated Linux 7.3, the stalled append was torn as before. With 2,304 it was whole, as were 200 appends through io_uring, and direct reads of 16 MiB were right. That ran once. CI does not change the limit, so there the case is still expected to fail.
 The mount still guards each long append, since a call through the cache is cut at a page's end.

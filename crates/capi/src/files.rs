@@ -42,6 +42,7 @@ struct Open {
 impl Open {
     async fn close(&self) -> Result<()> {
         let flushed = self.file.close_by(None, std::future::ready(true)).await;
+        self.file.outwait_passed_pages().await;
         Ok(flushed.and(self.file.unlock_opening().await)?)
     }
 

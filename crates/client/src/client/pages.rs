@@ -59,8 +59,8 @@ impl Client {
         self.0.driver.with(|shell, _, out| shell.machine.let_changes_pass(file, recall, out));
     }
 
-    /// Returns once no other node has a page that one of this client's changes of the file has passed so far.
-    pub async fn outwait_passed_pages(&self, file: Ino) {
+    /// Returns once no other node has a page that one of this client's changes of a file, or of any, has passed so far.
+    pub async fn outwait_passed_pages(&self, file: Option<Ino>) {
         let passed = || self.0.driver.read(|shell, _| shell.machine.passed_recalls(file));
         let awaited = passed();
         while !awaited.is_empty() && passed().iter().any(|recall| awaited.contains(recall)) {

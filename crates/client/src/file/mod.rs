@@ -384,6 +384,7 @@ impl Files {
     /// caller is still there, which `is_listening` says. That is awaited only if there is an error to give.
     pub async fn sync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.0.client.perform(Op::Sync { caller: caller.clone() }).await;
+        self.0.client.outwait_passed_pages(None).await;
         if synced.as_ref().is_err_and(|&errno| errno != Errno::NoSpace) && is_listening.await {
             self.0.client.hear_sync(caller);
         }

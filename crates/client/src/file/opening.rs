@@ -253,6 +253,11 @@ impl File {
         flushed
     }
 
+    /// For a writer's `close`. See [`Client::outwait_passed_pages`].
+    pub async fn outwait_passed_pages(&self) {
+        self.client().outwait_passed_pages(Some(self.handle().ino)).await;
+    }
+
     /// Waits for held writes as an exit does, but for writers that stay. Dropping it counts as their being killed.
     pub async fn await_held(&self) -> Result<()> {
         self.flush_as(None, IfHeld::Wait).await
@@ -278,7 +283,7 @@ impl File {
     /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Files::sync_as`](super::Files::sync_as).
     pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
-        self.client().outwait_passed_pages(self.handle().ino).await;
+        self.outwait_passed_pages().await;
         if synced.is_err_and(|errno| errno != Errno::NoSpace) && is_listening.await {
             self.client().hear_through(self.opening, caller);
         }

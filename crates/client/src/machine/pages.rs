@@ -188,16 +188,13 @@ impl ClientMachine {
         }
     }
 
-    /// The recalls of other clients' pages that this one's changes of the file have passed, and that are still unanswered.
+    /// The recalls of other clients' pages that this one's changes of a file, or of any, have passed, and that are still unanswered.
     /// Until they are, a program must not be told that it has synced: a store to such a page could be lost.
     ///
     /// There are none while the size is recalled. Those pages may then be waiting for a truncation, and that for the sync's lock.
-    pub fn passed_recalls(&self, file: Ino) -> Vec<(RankId, RecallNo)> {
-        let passed = self.env.pages.passed.range((file, 0, 0)..=(file, RankId::MAX, RecallNo::MAX));
-        passed
-            .filter(|_| !self.is_size_recalled(file) && !self.has_stopped())
-            .map(|&(_, rank, recall)| (rank, recall))
-            .collect()
+    pub fn passed_recalls(&self, file: Option<Ino>) -> Vec<(Ino, RankId, RecallNo)> {
+        let counts = |passed: Ino| file.is_none_or(|file| file == passed) && !self.is_size_recalled(passed);
+        self.env.pages.passed.iter().copied().filter(|it| counts(it.0) && !self.has_stopped()).collect()
     }
 
     pub fn is_size_recalled(&self, file: Ino) -> bool {

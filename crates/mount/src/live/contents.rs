@@ -346,7 +346,7 @@ impl Call {
             self.pass_on_before_the_end(file, &open, lock_owner)
         );
         if open.access.write {
-            self.mount.client.outwait_passed_pages(open.file.handle().ino).await;
+            open.file.outwait_passed_pages().await;
         }
         settled.and(flushed).and(unlocked)
     }

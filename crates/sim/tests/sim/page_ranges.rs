@@ -77,7 +77,7 @@ impl Node {
         } else if self.taking.is_none() {
             self.answer_recalls(scene);
         }
-        let has_passed = !self.machine(scene).passed_recalls(ino).is_empty();
+        let has_passed = !self.machine(scene).passed_recalls(Some(ino)).is_empty();
         self.syncing.take_if(|_| !has_passed)
     }
 
