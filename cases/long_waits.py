@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 
-from rig import MIB, case, fails
+from rig import MIB, by_hand, case, expected_to_fail, fails, on
 
 LOCK_AND_EXIT = """
 import ctypes, fcntl, os, sys
@@ -69,15 +69,32 @@ def a_program_that_exits_without_disconnecting_leaves_no_lock(cluster, a, _):
     return not is_held, f"its lock is still held: {is_held}"
 
 
-@case("G2340")
-def a_programs_last_writes_come_before_its_goodbye(cluster, a, _):
+def write_as_a_program_exits(cluster, source, timeout):
     late, program = cluster.folder / "late.so", cluster.folder / "program"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", late], input=LATE_DESTRUCTOR, text=True, check=True)
     build = ["cc", "-o", program, "-xc", "-", "-xnone", cluster.binary.parent / "librankfs.so", late]
-    subprocess.run(build, input=WRITE_AS_IT_EXITS, text=True, check=True)
+    subprocess.run(build, input=source, text=True, check=True)
     libraries = {"LD_LIBRARY_PATH": str(cluster.binary.parent)}
-    subprocess.run([program, cluster.folder / "cluster"], env=libraries, timeout=60, check=True)
+    subprocess.run([program, cluster.folder / "cluster"], env=libraries, timeout=timeout, check=True)
+
+
+@case("G2340")
+def a_programs_last_writes_come_before_its_goodbye(cluster, a, _):
+    write_as_a_program_exits(cluster, WRITE_AS_IT_EXITS, timeout=60)
     return (a / "log").read_text() == "destructor\nstream\n", repr((a / "log").read_text())
+
+
+@case("C2342")
+@expected_to_fail
+@by_hand
+@on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 0])
+def a_first_write_from_the_last_flush_of_stdio_ends(cluster, a, _):
+    only_the_stream = WRITE_AS_IT_EXITS.replace('store(NULL, "destructor\\n", 11);', "")
+    try:
+        write_as_a_program_exits(cluster, only_the_stream, timeout=15)
+    except subprocess.TimeoutExpired:
+        return False, "the program did not end"
+    return (a / "log").read_text() == "stream\n", repr((a / "log").read_text())
 
 
 @case("G630")

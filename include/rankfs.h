@@ -22,6 +22,7 @@
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
  * that, and give -EIO if it is not there, is a stranger's or cannot reach Ceph.
+ * Close a stream that writes through the library too: on RADOS, a first write from within exit's own flush never ends.
  * After those and the last flush of stdio, exit ends the sessions of clients that are still connected, which frees their locks. That
  * takes 2 s at most, and saves no bytes of files that are still open.
  */

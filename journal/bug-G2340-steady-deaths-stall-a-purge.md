@@ -15,6 +15,11 @@ State: mended
 
 **Not chosen.** Passing over a silent client without evicting it would never wait, but would remove the names of files that a live node has open.
 
+**Left as it was.** The freeing of deleted files still waits ten minutes for a dead client, unless room is short. Its rounds take a million files each.
+
 **Cost.** A node that is cut off for 45 s during a purge loses its locks, as it would beside a seal. A batch still waits up to 45 s for a killed program, or 66 s at a crowded rank.
 
+With one killed program, the purge of 100,000 names took 49 s, where it had taken 607. That was one run of a debug build, on a busy machine. It ended before the second death, so a steady stream of them was not measured.
+
 **Tests.** `expiry::a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted` in the simulator, and the cases of G2340 in `cases/long_waits.py`.
+At first the simulator's test also passed without the mend, since scripted scenes evict after 45 s whoever waits. It now has the real limit.

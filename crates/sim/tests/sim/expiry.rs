@@ -90,7 +90,11 @@ impl Ranks for Play {
 
 impl Play {
     fn new(seed: u64) -> Play {
-        let mut scene = Scene::with(Shape { witnesses: seed as usize / 2 % 2, ..Shape::new(3, 2) }, seed);
+        Play::on(Shape { witnesses: seed as usize / 2 % 2, ..Shape::new(3, 2) }, seed)
+    }
+
+    fn on(shape: Shape, seed: u64) -> Play {
+        let mut scene = Scene::with(shape, seed);
         let (top, administrator) = (scene.dirs[0], scene.add_client(0));
         let mkdir = |n: usize| scene.by(B).mkdir_on(top, &n.to_string(), n as RankId % 3);
         let (dirs, mut targets): (Vec<_>, _) = ((0..DIRECTORIES).map(mkdir).collect(), Vec::new());
@@ -362,7 +366,8 @@ fn nothing_goes_while_a_client_is_silent_nor_after_the_command_has_gone() {
 
 #[test]
 fn a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted() {
-    let mut play = Play::new(0);
+    // The usual shape evicts after 45 s whether or not anybody waits.
+    let mut play = Play::on(Shape { limits: <_>::default(), ..Shape::new(3, 2) }, 0);
     let (scanned_at, found) = (play.wall(), play.scan());
     let (_dead, began) = (play.scene.cut_off(A), play.scene.now());
     play.remove(scanned_at, &found[2..3]);
