@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** Both packages add the two types, also when plocate is installed later.
 
-**Test.** `the_packages_keep_updatedb_out`.
+**Test.** `the_packages_keep_updatedb_out`. By hand on Debian 13, with the package's scripts, plocate then indexed none of the 50, whichever was installed first. The RPM's trigger was not run.

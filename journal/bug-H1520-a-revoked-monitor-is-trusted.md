@@ -1,6 +1,6 @@
 # H1520. A revoked monitor is trusted by all that dial it
 
-State: mended, with a limit
+State: open for a program of the C library that has just started. The rest is mended
 
 **How it showed.** A monitor was stopped, revoked and started again. The holders reported to it, with their busiest paths, and a client took its rank map.
 
@@ -14,17 +14,18 @@ State: mended, with a limit
 
 **Cost.** One short message on each of a client's connections, and one a minute. A revoked monitor that reads another store no longer learns of its revocation from the servers, and so runs on.
 
-**A client that has just started** believed a revoked monitor until it reached a server. Its own folder is the same before and after the revocation, and the monitor can say just what it said before. This entry once said that no mend exists. But a client can also read the data pool, which has a list of the revocations. Mounts, commands and the C library now read that before they dial (`client/src/revocations.rs`).
+**A client that has just started** believed a revoked monitor until it reached a server. Its own folder is the same before and after the revocation, and the monitor can say just what it said before. This entry once said that no mend exists. But a client can also read the data pool, which has a list of the revocations. Mounts and commands now read that before they dial (`client/src/revocations.rs`).
 
 | Tried or weighed | |
 |---|---|
 | Requiring a second monitor | It would stop every client while only one answers, and fail against two revoked ones |
 | Reading the list in the client's own process | In the C library it made a program abort inside librados, if it exited while Ceph was silent and the connection was still being made |
 | **Reading it in a child, which ends after 2 s** | Chosen. It is the helper that the library already has for exit handlers |
+| The same in the C library | Built, and taken out again. A tester's program got a SIGCHLD in 3 of 3 runs, and its `wait` got the helper in place of its own worker in 1 of 3. A way left is a go-between that is cloned with no exit signal, since `execve` would bring that back |
 
 On RADOS, 20 runs of `rankfs fs stat /` took 1.44 to 1.61 s, against 0.66 to 0.79 without. That is three runs each, in turn, of a debug build on a busy machine. So each start costs about 40 ms and one login to Ceph, and 2 s while the data pool is silent.
 
-**The limit.** If the list cannot be read in that time, the client goes on as before, since names must be served while the data pool is out. So does one that has no program named `rankfs` beside it.
+**What is left.** The C library does not read the list. If the list cannot be read in that time, the client goes on as before, since names must be served while the data pool is out. So does one that has no program named `rankfs` beside it.
 `status`, and the orders that go straight to the monitors, do not read it: they are needed when Ceph is in trouble. So still take that address off the list of monitors.
 
-**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` failed before. The case of a mount that leaves such a monitor now deletes the pool's list first, or it could not be staged.
+**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` failed before. The case of a mount that leaves such a monitor now deletes the pool's list first, or it could not be staged. `the_c_library_is_not_guided_by_a_revoked_monitor` is expected to fail.

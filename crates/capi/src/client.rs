@@ -84,8 +84,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         };
         // The store's files are named from there, and are read later, when the program may be in another directory.
         let dir = std::path::absolute(&dir).unwrap_or(dir.into());
-        let mut options =
-            Options { dies_with_its_callers: true, reads_revocations: true, ..Options::default() };
+        let mut options = Options { dies_with_its_callers: true, ..Options::default() };
         if let Ok(name) = credential.bytes() {
             options.credential = String::from_utf8_lossy(name).into_owned();
         }

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const OBJECT: &str = "revoked-credentials";
 /// Names must be served while the data pool is out.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// For a helper that does not even get to keep that time, or a local disk that hangs.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub fn encode(names: &BTreeSet<String>) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(names).expect("names can be encoded");
@@ -27,5 +29,6 @@ pub fn decode(bytes: &[u8]) -> Option<BTreeSet<String>> {
 
 /// Empty if it cannot be read in time. The client then learns of a revoked monitor only from a server.
 pub(crate) async fn known_to(store: &StoreConfig) -> BTreeSet<String> {
-    store.glance_at_data(OBJECT, PATIENCE).await.ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+    let read = tokio::time::timeout(LONGEST_WAIT, store.glance_at_data(OBJECT, PATIENCE)).await;
+    read.ok().and_then(|bytes| decode(&bytes.ok()?)).unwrap_or_default()
 }

@@ -64,8 +64,8 @@ pub struct Options {
     pub is_command: bool,
     /// See [`Config::dies_with_its_callers`].
     pub dies_with_its_callers: bool,
-    // Off by default, which spares benchmarks' and checkers' many clients a connection to Ceph each. Mounts, commands and the C
-    // library turn it on, as must any client that serves users. See journal bug-H1520.
+    // Off by default. It keeps a revoked monitor from guiding a new client. It is off because on RADOS it starts a child process,
+    // which a library's host would see. Turn it on in a program of our own, as mounts and commands do. See journal bug-H1520.
     /// It reads the [list of revocations](crate::revocations) before it believes a monitor.
     pub reads_revocations: bool,
 }
