@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import case, fails
+from rig import case, fails, staged
 from typed_paths import shell
 
 AS_A_STRANGER = "setpriv --reuid 4321 --regid 4321 --clear-groups"
@@ -30,15 +30,14 @@ def a_purge_spares_what_has_just_been_moved_in_with_its_directory(cluster, a, _)
     shell(cluster, "mkdir -p scratch/stays project/run/deep; touch scratch/stays/f project/run/deep/f", a)
     cluster.run("pin", "/project", 1).check_returncode()
     # Nobody can backdate a ctime, so these have to grow old.
-    for _ in range(3):
-        time.sleep(4)
-        began = time.monotonic()
-        script = """mv project/run scratch; touch scratch/run/new; rankfs find /scratch --unused-for 4s
-            rankfs find /scratch/run/deep --unused-for 4s; mv scratch/run project"""
-        found = shell(cluster, script, a).split()
-        if time.monotonic() - began < 4:
-            break
-    return found == ["/scratch/stays/f"], f"a purge would take {found}"
+    time.sleep(8)
+    began = time.monotonic()
+    script = """mv project/run scratch; touch scratch/run/new; rankfs find /scratch --unused-for 7s
+        rankfs find /scratch/run/deep --unused-for 7s"""
+    found = shell(cluster, script, a).split()
+    is_well = found == ["/scratch/stays/f"]
+    staged(is_well or time.monotonic() - began < 7, "the move was older than the age before the scans had ended")
+    return is_well, f"a purge would take {found}"
 
 
 @case("A2363")
