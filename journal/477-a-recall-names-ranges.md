@@ -13,7 +13,7 @@ Two nodes map a file and keep storing and syncing. One sets a flag and syncs, an
 | The sweep goes round write-backs | 0 of 150 | About half, in the trial that proposed it |
 | Ranges, and a sync that waits for the pages that it has passed | 0 of 150; 0 of 192 or 397 in 40 s | 0 of 60; 0 of 192 or 397 in 40 s |
 
-The two runs of 40 s shared a terminal, so it is unknown which had which count. In files that were under a second old, none of 40 was lost. B382's race, which counts rounds, made 42 in 5 s with the first step, and 68 and 112 with both, at different loads.
+The two runs of 40 s shared a terminal, so it is unknown which had which count. In files that were under a second old, none of 40 was lost, against 14 with `bec01b4e`. The last build lost none of 1,574 in the first setting. B382's race, which counts rounds, made 42 in 5 s with the first step, and 68 and 112 with both, at different loads.
 
 In two runs of 5 s each, in turn with the optimised `bec01b4e`, a debug build made 1.4 to 1.9 times as many calls in `writes-and-stores`, and 1.5 times as many in `log-cut`. But 3 to 7 of that race's 20 rounds had a slow call, against 0 or 1. The two slowest that were looked at were truncations of 0.2 s, and the cause was not traced.
 

@@ -8,7 +8,7 @@ A model that wrote neither tried to break [482](482-programs-are-hidden-locks.md
 | A node runs 2,200 programs in 5 s, all end, and it pauses. Another opens one for writing | It waits 45 s, since a rank keeps only 2,048 idle marks for a session | No wait |
 | With no fault, a file is overwritten in turn by a script and by an ELF program, while two nodes keep starting it | One SIGSEGV and two ENOEXEC in about 290 starts | Two ENOEXEC in about 440 |
 
-Their author took both up. An attempt to stage the second, by stalling `execve` on its arguments, showed nothing.
+Their author mended both ([B2423](bug-B2423-a-rank-forgets-which-locks-are-idle.md), [B2424](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md)). Afterwards the writer did not wait, and about 1,100 starts had no crash. Three still gave ENOEXEC, as a script can that is emptied as it starts. An attempt to stage the second, by stalling `execve` on its arguments, showed nothing.
 
 ## Held
 - Two nodes started a program that checks its own pages, while two overwrote it by truncation, in place and through a mapping. In 210 s, with 5 kills of holders, 7 handovers, 30 moves and 19 pauses, 369 runs were unharmed. The only error was ETXTBSY, and the file could be written at once afterwards.
