@@ -104,5 +104,5 @@ def commits_of_a_program_keep_their_answers_beside_the_requests_for_its_lock(_, 
         (a / "cat").write_bytes(whole + tail)
         if (b / "cat").read_bytes() != whole + tail or (turn % 4 == 0 and not is_unharmed(start(b / "cat"))):
             return False, f"turn {turn} went wrong"
-        time.sleep(0.08 + turn / 1000)
+        time.sleep(0.04 + turn / 600)
     return True, "each version was whole"

@@ -17,7 +17,7 @@ That left four open bugs (B252, B2103, B2250, E2251), and a tester found three w
 ## The design
 - **Rows.** A file has a head with two counts, and a row for each client and kind. So the guard on every commit is one read of an absent row, and works when the file is at another rank. They revoke no lease on the directory, and earn no intent.
 - **Idle.** At its last use's end a client says so, in a message. The rank then takes the row away for any rival, unasked. The next use resumes it by a query. A successor has no marks, which is safe, and clients repeat them.
-  A run's lock is given back after 30 s, and a writer's after 0.1 s. A program that is started again within a second stays in use for a second, so a loop asks nothing.
+  A run's lock is given back after 30 s, and a writer's within 0.1 s. A program that is started again within a second stays in use for a second, so a loop asks nothing.
 - **The writer's lock rides** on the making of an executable and on each change of its contents, which keep their early replies. Opening an old one takes a request, as it took a query. The opening goes on as soon as that is applied, before it is durable.
 - **A change beside a runner's row is refused at once.** Its client then asks for the writer's lock, and sends the change again. So only one kind of request waits, and always at the file's own rank.
 - **A request waits a second at the rank,** which asks the rivals, through their sessions' ranks if the file has moved. It ends in ETXTBSY if one has shown that it uses its lock, and otherwise in "ask again". A caller fails at its third ETXTBSY, and never for the other.
@@ -25,6 +25,24 @@ That left four open bugs (B252, B2103, B2250, E2251), and a tester found three w
 - **Tickets.** The machine's own requests have a range of their own, between its callers' and the contents'.
 
 `crates/models/src/programs.rs` checks these rules in every state, with nine flaws. The simulator has scripts, a random run with its own judge, and four planted breaches.
+
+## Figures
+Medians of 300 calls in µs, for three runs in turn, on three cores of a busy machine and the local store. Both are optimised builds, and the new one has all other changes of the same day.
+
+| | `bec01b4e` | Now |
+|---|---|---|
+| Make a small data file, as the control | 1,646, 3,041, 1,714 | 2,597, 1,585, 2,878 |
+| Make a small program | 1,854, 2,800, 1,767 | 3,045, 1,708, 3,359 |
+| Open each of 300 programs for writing, and close it | 544, 448, 446 | 649, 574, 646 |
+| The same for one program | 553, 467, 388 | 156, 178, 181 |
+| Overwrite one that has run on another node | 5,752, 6,046, 6,274 | 4,338, 2,588, 3,612 |
+| A node's first start | 5,604, 5,373, 4,477 | 9,155, 4,636, 10,078 |
+| A second start, under an idle lock | 1,310, 1,075, 1,299 | 2,702, 1,281, 2,098 |
+| A start in a loop | 1,187, 1,121, 1,348 | 1,790, 1,058, 1,356 |
+
+The control shows how much the load swung. So the first opening of an old program for writing costs 0.1 to 0.2 ms more, as a change does beside a query, and a start outside a loop costs one query more.
+Making a program at first took 1.3 to 1.8 times as long as making a data file, in six runs, since each lock's return made the journal append. They now go back together every 50 ms, and it takes 1.1 to 1.2 times as long.
+A writer beside a paused node on which the program had ended waited for 45 s on `bec01b4e`. That whole case now takes 3 s.
 
 ## What is left
 - A node that is evicted for its lock also loses whatever else it holds, and stops if that was a lock or an unsafe change. Before, it was passed and its job crashed.

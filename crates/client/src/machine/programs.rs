@@ -31,7 +31,9 @@ use crate::{Error, Result};
 /// So that starts cost the journal little, however many nodes make them.
 const RUN_KEPT_FOR: Duration = Duration::from_secs(30);
 /// A successor does not know which locks are idle, and the next thing that a new program meets is a start.
-const WRITE_KEPT_FOR: Duration = Duration::from_millis(100);
+const WRITE_KEPT_FOR: Duration = Duration::from_millis(50);
+/// Locks are given back together, so that installing many programs does not keep the journal appending for each.
+const GIVEN_BACK_EVERY_NANOS: u64 = 50_000_000;
 /// A program that is started again within this time stays in use for as long, so that a loop asks nothing. A slower one has to
 /// renew its cache lease anyway.
 const LOOP: Duration = CACHE_LEASE;
@@ -227,7 +229,8 @@ impl Lock {
     }
 
     fn kept_until(&self, how: ProgramUse) -> Instant {
-        self.idle_at + if how == ProgramUse::Run { RUN_KEPT_FOR } else { WRITE_KEPT_FOR }
+        let earliest = self.idle_at + if how == ProgramUse::Run { RUN_KEPT_FOR } else { WRITE_KEPT_FOR };
+        Instant(earliest.0.next_multiple_of(GIVEN_BACK_EVERY_NANOS))
     }
 
     fn next_request(&self, how: ProgramUse, now: Instant) -> Option<Request> {

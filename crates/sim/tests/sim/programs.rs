@@ -362,7 +362,7 @@ fn changes_keep_their_own_answers_beside_the_requests_for_their_lock() {
             scene.end_use(A, tool, Write);
         }
         // So that some meet the giving back of the lock at each of its steps.
-        scene.run_for(millis(80 + round / 8));
+        scene.run_for(millis(40 + round / 5));
     }
     scene.end();
 }
