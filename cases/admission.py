@@ -5,6 +5,7 @@ import mmap
 import multiprocessing
 import multiprocessing.reduction
 import os
+import resource
 import shutil
 import subprocess
 from pathlib import Path
@@ -12,6 +13,7 @@ from pathlib import Path
 from access import mount_with, result_of
 from containers import LIBC, checked, outcome
 from full import soon
+from locks import start
 from odd_callers import mount_by
 from rig import case, create
 from snap_directories import ALICE, shell, snapshot
@@ -89,6 +91,24 @@ def dot_dot_follows_a_move_though_tracing_was_forbidden_after_the_start(cluster,
     shell(c / "old/job", f"mv {b}/old/job {b}/new; rm ../result")
     left = [str(path.relative_to(b)) for path in b.glob("*/result")]
     return left == ["old/result"], f"it left {left}"
+
+
+@case("C2446")
+def dot_dot_is_right_or_refused_if_the_helper_cannot_start(cluster, _, b):
+    seen = []
+    for spare in range(3):
+        shell(b, f"mkdir -p {spare}/old/job {spare}/new; touch {spare}/{{old,new}}/result")
+        node = cluster.mount(f"node{spare}")
+        pid, job = cluster.mounts[node].pid, os.open(node / f"{spare}/old/job", os.O_PATH)
+        os.rename(b / f"{spare}/old/job", b / f"{spare}/new/job")
+        used, limits = set(map(int, os.listdir(f"/proc/{pid}/fd"))), resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        free = [number for number in range(max(used) + 5) if number not in used]
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (free[spare], limits[1]))
+        removal = start(outcome, lambda job=job: os.unlink("../result", dir_fd=job))
+        # It may also wait until there are descriptors again.
+        removal.join(10), resource.prlimit(pid, resource.RLIMIT_NOFILE, limits), removal.join(120)
+        seen.append((b / f"{spare}/old/result").exists())
+    return all(seen), f"the old parent's file was kept: {seen}"
 
 
 def let_users_mount(cluster):
@@ -175,6 +195,16 @@ def an_insiders_stores_are_written_back_though_the_kernel_names_no_caller(cluste
 
     inside(cluster, c, store)
     return (seen := (b / "file").read_bytes()) == b"new", seen
+
+
+@case("C2445")
+def an_insider_can_mount_an_image_through_a_loop_device(cluster, _, b):
+    shell(cluster.folder, "mkdir image place; echo kept > image/file; truncate -s 16M img; mkfs.ext4 -qd image img")
+    shutil.copy(cluster.folder / "img", b / "img")
+    c = mount_by(cluster, "c", APART)
+    script = f"cd {cluster.folder}; mount -o loop,ro {c}/img place && cat place/file; umount place"
+    seen = inside(cluster, c, lambda: subprocess.getoutput(script))
+    return seen == "kept", seen
 
 
 @case("C30")

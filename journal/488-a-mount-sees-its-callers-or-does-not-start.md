@@ -20,7 +20,7 @@
 | `-o ro` on the live tree | Refused too. Other nodes still move its directories, so `..` would be wrong |
 | A snapshot or a sealed tree | Starts for anybody. Nothing in it moves, and groups need no privilege |
 | A private PID namespace | Starts. The kernel gives all outsiders the number 0, and they get EACCES |
-| Write-backs and releases | Also come as 0, and are served. So are an outsider's `close`, `fsync` and `syncfs`, which only save, and `statfs` and a `stat` of the top, which `df`, `umount` and a bind need |
+| Write-backs and releases | Also come as 0, and are served. So are an outsider's `close`, `fsync` and `syncfs`, which only save, and `statfs` and a `stat` of the top, which `df`, `umount` and a bind need. So are reads through a descriptor, since [C2445](bug-C2445-a-loop-device-fails-in-a-pod.md) |
 | When `status` tells of it | From the first outsider on. A site that runs everything in one container hears nothing |
 
 **A wrong guess.** A sealed tree's own mount seemed exact for outsiders as it was. The new case showed a group's member refused: the kernel had let it in, and the mount then judged it again with no groups. There an outsider now counts as root, which is what the kernel's cache made of every later caller anyway.

@@ -75,9 +75,13 @@ pub async fn climbs(pid: u32) -> bool {
     levels_climbed(pid).await > 0
 }
 
-/// How often the one that has most has that.
+/// How often the one that has most has that. Any number may be right if the mount is too short of descriptors to look.
 pub async fn levels_climbed(pid: u32) -> usize {
-    let Some((_, arguments)) = call_of(pid).await else { return 0 };
+    let arguments = match SystemCall::of(pid).await {
+        Ok(call) => call.arguments,
+        Err(super::Unknown::Failed) => return usize::MAX,
+        Err(super::Unknown::Hidden) => return 0,
+    };
     let paths = paths_at(pid, [arguments[0], arguments[1], arguments[2], arguments[3]]).await;
     let levels = |path: &Vec<u8>| path.split(|&byte| byte == b'/').filter(|name| name == b"..").count();
     paths.iter().flatten().map(levels).max().unwrap_or(0)

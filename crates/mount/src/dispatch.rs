@@ -291,7 +291,6 @@ impl rankfs_fuse::Filesystem for Filesystem {
             owner: Option<LockOwner>, reply: ReplyData) {
         if is_past(id) { return self.0.serve(req, reply, |call| call.past_read(file, offset, length)) }
         if id == CANARY { return reply.data(&canary::CONTENTS) }
-        let Some(reply) = self.0.admit(req, reply) else { return };
         // Only a read that goes round the cache names its owner.
         let fills_cache = owner.is_none();
         let runtime = self.0.runtime_for(length);

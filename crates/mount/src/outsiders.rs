@@ -1,7 +1,10 @@
 //! Callers from outside the mount's PID namespace.
 //!
 //! The kernel gives them all one number, so the mount could learn neither their groups nor their calls. They get EACCES. Only
-//! what saves data is done for them, and what `df`, `umount` and a bind of the mount need. A sealed tree's own mount serves them
+//! what saves data is done for them, and what `df`, `umount` and a bind of the mount need. They may also read a file that an
+//! insider has opened, as the kernel's thread does for a loop device.
+//!
+//! A sealed tree's own mount serves them
 //! fully, since the kernel decides everything there.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

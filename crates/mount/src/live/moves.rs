@@ -177,7 +177,8 @@ impl Call {
         refusal.map_or(Ok(()), Err)
     }
 
-    /// Whether the directory has a new parent which no bind shows to the helper, once the mount's top has been unmounted.
+    /// Whether the directory has a new parent which no bind shows to the helper, once the mount's top has been unmounted,
+    /// or if the mount lacks the means to run the helper.
     /// From a bind's own root, `..` leads out of the bind and not to either parent.
     async fn would_reach_old_parent(&self, id: INodeNo, old_parent: INodeNo) -> bool {
         let (kernel, thread) = (&self.mount.kernel, self.pid);
@@ -186,11 +187,15 @@ impl Call {
         };
         let Ok(path) = self.mount.path_to(handle).await else { return false };
         let device = kernel.device().to_owned();
+        let is_a_shortage = |error: std::io::Error| {
+            matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN))
+        };
+        let has_no_helper = kernel.walk(".".into()).await.is_err_and(is_a_shortage);
         let look = move || {
             let show = |places: &[Mounted], path| places.iter().any(|place| place.way_to(path).is_some());
             let callers = table::places_in(callers::mount_points::table_of(thread)?.as_bytes(), &device);
             Ok(path.parent() != Some(&old_parent)
-                && !show(&table::places_of(&device), &path)
+                && (has_no_helper || !show(&table::places_of(&device), &path))
                 && (callers.is_empty() || show(&callers, &old_parent)))
         };
         callers::aside(look).await != Ok(false)
