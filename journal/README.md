@@ -151,6 +151,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
 - 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
 - 405 [Timers on writes and locks](405-timers-on-writes-and-locks.md)
+- 477 [477. A recall names ranges](477-a-recall-names-ranges.md)
+- 478 [478. Spilling the copies of mapped pages](478-spilling-the-copies-of-mapped-pages.md)
+- 479 [479. Checking the proofs about pages](479-checking-the-proofs-about-pages.md)
+- 480 [480. An attack on programs' locks, and on what a grant renews](480-an-attack-on-programs-locks.md)
 
 ## The mount and the kernel
 - 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
@@ -187,6 +191,12 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 488 [488. A mount sees its callers, or does not start](488-a-mount-sees-its-callers-or-does-not-start.md)
 - 489 [489. Checking the proofs about names](489-checking-the-proofs-about-names.md)
 - 492 [492. A keeper outlives the mount](492-a-keeper-outlives-the-mount.md)
+- 450 [450. Our own read loop](450-our-own-read-loop.md)
+- 451 [451. Pollers in place of followers](451-pollers-in-place-of-followers.md)
+- 452 [452. Pollers and scheduling groups](452-pollers-and-scheduling-groups.md)
+- 453 [453. Trying to break stored answers and wide modes](453-trying-to-break-stored-answers-and-wide-modes.md)
+- 490 [490. Attacking the keeper](490-attacking-the-keeper.md)
+- 493 [493. The sender reads its answer, and servers poll while they are busy](493-the-sender-reads-its-answer.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -196,6 +206,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 482 [482. Running and writing a program are hidden locks](482-programs-are-hidden-locks.md)
 - 483 [483. A grant renews only the files that have changed](483-a-grant-renews-only-what-has-changed.md)
 - 484 [484. A silent storer is still passed, and not evicted](484-storers-stay-as-they-are.md)
+- 485 [485. Trying the recalls of ranges](485-trying-the-recalls-of-ranges.md)
 
 ## Seals, snapshots and repair
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
@@ -245,6 +256,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 473 [473. A restore that can be undone](473-a-restore-that-can-be-undone.md)
 - 474 [474. A second import](474-a-second-import.md)
 - 475 [475. What a purge and a backup spare](475-what-a-purge-and-a-backup-spare.md)
+- 476 [476. Attacking the goodbye at exit, and a purge's evictions](476-attacking-the-goodbye-and-the-purges-evictions.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -267,6 +279,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 305 [`kestrel` profiled at full size](305-kestrel-profiled-at-full-size.md)
 - 330 [Benchmark runs up to `5a48fb40`](330-benchmark-runs-up-to-5a48fb40.md)
 - 462 [462. Where the time goes at full size](462-where-the-time-goes-at-full-size.md)
+- 463 [463. A holder's link that is overfull stays so](463-a-link-that-collapses.md)
+- 464 [464. A share for long listings](464-a-share-for-long-listings.md)
+- 465 [465. Trying the reading of revocations](465-trying-the-reading-of-revocations.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -498,6 +513,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2373 | [A second import undoes users' changes](bug-A2373-a-second-import-undoes-users-changes.md) | mended |
 | A2374 | [`up --store rados` cannot mount with Debian 13's Ceph](bug-A2374-up-fails-on-debian-13s-ceph.md) | mended |
 | A2375 | [Under Slurm 24.11, a node that has been resumed is not drained again](bug-A2375-a-resumed-node-is-not-drained-again.md) | mended |
+| A2462 | [A keeper that is killed while it drops pages never ends](bug-A2462-a-killed-keeper-stays.md) | mended, before any release had it |
+| A2463 | [Before Linux 6.18, a killed mount that is the last in its namespace never ends](bug-A2463-a-mount-that-is-last-in-its-namespace-stays.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -506,14 +523,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | mended |
 | B3 | [An unlock leaves stores through a mapping behind](bug-B3-unlock-leaves-mapped-pages-behind.md) | mended |
 | B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
-| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **open** |
-| B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | **partly mended** |
+| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | a limit of FUSE |
+| B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | a limit of FUSE |
 | B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | mended |
-| B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | **partly mended** |
+| B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | closed: the rest is no wrong answer |
 | B9 | [After a write at the end, another node's bytes before it read as zeros](bug-B9-a-write-at-the-end-hides-bytes.md) | mended |
 | B10 | [Contents change under the same size, mtime and ctime](bug-B10-contents-change-and-times-do-not.md) | mended |
 | B11 | [Appends are torn and misread if `fcntl` has set `O_APPEND`](bug-B11-append-set-by-fcntl.md) | mended |
-| B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | **open** |
+| B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | partly mended |
 | B13 | [Once a mount has been moved, its reads have wrong lengths](bug-B13-a-moved-mount-reads-wrong-lengths.md) | mended |
 | B14 | [An evicted job reads old bytes under the lock that it lost](bug-B14-evicted-job-reads-old-bytes-under-its-lock.md) | mended |
 | B15 | [An asynchronous read misses its own mount's append](bug-B15-an-asynchronous-read-misses-an-append.md) | mended |
@@ -522,10 +539,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B18 | [`RENAME_EXCHANGE` publishes an empty file](bug-B18-exchange-publishes-an-empty-file.md) | mended |
 | B19 | [On an evicted mount, `fstat` of a purged file shows old attributes](bug-B19-fstat-of-a-lost-file.md) | mended |
 | B20 | [`chattr` deadlocks with the mount's helper](bug-B20-chattr-deadlocks.md) | mended |
-| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **open** |
+| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | partly mended |
 | B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
 | B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
-| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **open** |
+| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | partly mended |
 | B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | mended |
 | B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
@@ -542,8 +559,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
 | B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
-| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **open** |
-| B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **partly mended** |
+| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | partly mended |
+| B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | a limit of FUSE |
 | B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
 | B60 | [On a full store, readers of a shared log get EIO](bug-B60-a-full-store-fails-reads-with-eio.md) | mended |
@@ -571,20 +588,20 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B82 | [An `open` with `O_TRUNC` cuts off what a neighbour has mapped since the truncation](bug-B82-the-kernel-empties-a-file-late.md) | mended |
 | B86 | [A program's own look for capabilities lets a failed write truncate the file](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md) | mended |
 | B87 | [A program that merely has a ring tears its plain appends](bug-B87-a-program-with-a-ring-tears-its-appends.md) | mended |
-| B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | **partly mended** |
+| B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | a limit of FUSE |
 | B89 | [An append through the cache is also written over another node's](bug-B89-a-cached-append-is-written-twice.md) | mended |
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
 | B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
 | B240 | [Each job fetches its own copy of a file, and one user's locks hold up all opens](bug-B240-each-job-fetches-its-own-copy.md) | mended |
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
-| B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
+| B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | a limit of FUSE |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | mended |
-| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | **partly mended** |
+| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | a limit of FUSE |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
-| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **open** |
-| B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
+| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | a limit of FUSE |
+| B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | mended |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | mended |
 | B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
@@ -632,6 +649,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2250 | [A running program that has moved is overwritten though the monitors vouch for its node](bug-B2250-an-appellants-moved-program-is-overwritten.md) | mended |
 | B2420 | [A lease on the size stays at the old rank if the file moves as its pages are released](bug-B2420-a-size-lease-stays-behind-after-a-move.md) | mended |
 | B2421 | [A program that nobody runs gives ETXTBSY, or keeps its writer waiting](bug-B2421-a-program-that-nobody-runs-is-busy.md) | mended |
+| B2400 | [A large mapping runs the mount out of memory](bug-B2400-a-mapping-runs-the-mount-out-of-memory.md) | mended |
+| B2401 | [A takeover drops a lone writer's pages](bug-B2401-a-takeover-drops-a-lone-writers-pages.md) | mended |
+| B2402 | [`syncfs` does not wait for the pages that it has passed](bug-B2402-syncfs-does-not-wait-for-passed-pages.md) | mended |
+| B2423 | [A silent node that has run thousands of programs holds up a writer of one that has ended](bug-B2423-a-rank-forgets-which-locks-are-idle.md) | mended |
+| B2424 | [A script becomes half a program as it is started](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md) | mended, but for a second reader's pages |
+| B2443 | [Thousands of files that are open for reading and writing stall a mount](bug-B2443-many-open-files-stall-a-mount.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -794,6 +817,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2440 | [A mount can be exported, and its handles go stale](bug-C2440-a-mount-can-be-exported.md) | mended |
 | C2441 | [Under Yama's strictest setting, `rm ../result` removes the wrong file](bug-C2441-under-yama-dot-dot-leads-to-the-old-parent.md) | mended |
 | C2442 | [`..` is old if tracing is forbidden after the mount has started](bug-C2442-tracing-is-forbidden-after-the-start.md) | mended |
+| C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | open |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -1081,7 +1105,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **open if only one rank is busy, with a proof** |
 | G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
-| G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | **open** |
+| G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | open |
 | G631 | [A late answer from Ceph's manager crashes the monitors](bug-G631-a-monitor-aborts-in-free.md) | mended |
 | G680 | [A server that comes back from a cut deposes a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | mended |
 | G1100 | [Nodes that rewrite one file cost the square of their number](bug-G1100-nodes-that-rewrite-one-file-collapse.md) | mended |
@@ -1168,7 +1192,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
-| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | open for a client that has just started |
+| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | open for a program of the C library that has just started |
 | H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
 | H1702 | [A bound file with other links becomes writable after a rename](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md) | mended |
 | H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
@@ -1214,3 +1238,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I2204 | [Tests of the benchmarks fail if a rank stalls for a fifth of a second](bug-I2204-a-benchmarks-test-has-a-fifth-of-a-second.md) | mended |
 | I2206 | [The race tester fails rankfs for a page that Linux clears](bug-I2206-the-race-tester-blames-a-page-that-linux-clears.md) | mended |
 | I2207 | [A13's case fails if a reply is not early](bug-I2207-a-case-counts-on-early-replies.md) | mended |
+| I2444 | [The cases that imitate an older kernel run as on a new one](bug-I2444-cases-of-older-kernels-run-as-on-a-new-one.md) | mended |
