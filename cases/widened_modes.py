@@ -232,10 +232,7 @@ def a_list_does_not_make_a_sticky_directory_public(cluster, a, b):
     return verdict(seen, [None, "EPERM", oct(stat.S_IFDIR | 0o1770)])
 
 
-@case("H280")
-def a_new_list_counts_at_once_beside_stats(cluster, a, b):
-    """Each `stat` makes the kernel drop the answers that are on their way. It must still take the wider mode in, though the
-    friend's walks begin at the directory, and so have no look-up."""
+def change_a_list_beside_stats(a, b, lookers, turns):
     (a / "dir/inner").mkdir(parents=True)
     (a / "dir").chmod(0o700)
     start = os.open(b / "dir", os.O_PATH)
@@ -250,11 +247,11 @@ def a_new_list_counts_at_once_beside_stats(cluster, a, b):
         while theirs.recv():
             theirs.send(os.access("inner", os.F_OK, dir_fd=start))
 
-    processes = [multiprocessing.Process(target=work, daemon=True) for work in (look, look, friend)]
+    processes = [multiprocessing.Process(target=work, daemon=True) for work in [*[look] * lookers, friend]]
     for process in processes:
         process.start()
     wrong = []
-    for turn in range(60):
+    for turn in range(turns):
         is_let_in = turn % 2 == 0
         setfacl(*(["-m", f"u:{FRIEND}:rx"] if is_let_in else ["-b"]), a / "dir")
         ours.send(True)
@@ -264,6 +261,31 @@ def a_new_list_counts_at_once_beside_stats(cluster, a, b):
     for process in processes:
         process.kill()
     return verdict([wrong, saw_true_modes], [[], True])
+
+
+@case("H280")
+def a_new_list_counts_at_once_beside_stats(cluster, a, b):
+    """Each `stat` makes the kernel drop the answers that are on their way. It must still take the wider mode in, though the
+    friend's walks begin at the directory, and so have no look-up."""
+    return change_a_list_beside_stats(a, b, lookers=2, turns=60)
+
+
+@case("H2300")
+def a_removed_list_lets_nobody_in_though_the_mounts_answers_are_slow(cluster, a, b):
+    """Then the notices and answers for older requests make the kernel drop the friend's, and it still has the wide mode. From
+    about the fortieth turn the name inside is lent, so that no look-up would refuse the friend either."""
+    slow = [
+        "strace",
+        "-fqqo/dev/null",
+        f"-p{cluster.mounts[b].pid}",
+        "-etrace=write",
+        "-einject=write:delay_enter=1000",
+    ]
+    with subprocess.Popen(slow, stderr=subprocess.DEVNULL) as tracer:
+        try:
+            return change_a_list_beside_stats(a, b, lookers=8, turns=80)
+        finally:
+            tracer.terminate()
 
 
 @case("H280")

@@ -32,6 +32,19 @@ A *start* is `python -m snakemake --version`, five levels down, as a stranger, a
 
 On the full node the pollers served 1% of the requests, as they were barred. The loops had 1.7 points less there, but for three quarters of the time, and the mount took 10.9 processor seconds against 12.3.
 
+The final pollers were timed only together with the fast path, on 4 cores of a machine at a load of 50 to 60, in turn with `bec01b4e`. Each figure is one round.
+
+| Seconds | Disk | `bec01b4e` | Now |
+|---|---|---|---|
+| 4 starts | 1.1 | 5.2, 6.0 | 5.1, 3.8 |
+| 12 starts | 3.4 | 16.2, 16.3 | 11.6, 10.9 |
+| 2 starts beside 4 busy loops | 4.2 | 21.9, 25.3 | 15.3, 5.8 |
+| Those loops' share of their cores | 85% | 85%, 85% | 83%, 73% |
+| A bystander's longest `stat` meanwhile, in ms | | 17, 54 | 22, 9 |
+
+So a full node is no slower. **That loops lose at most 1% is shown only where they have cores to themselves.** In the round with 73%, the pollers stayed at work and the starts took a quarter of the time.
+The loops lost 6.2 processor seconds in that round and 10 in the other, against 13 and 15 with `bec01b4e`, and 2.6 on the disk.
+
 ## The roofline
 A trip is two context switches and two system calls of the mount's, besides the caller's own work in the kernel. One caller in a loop of `stat` on the toy took 7.3 to 9.1 µs a trip on a busy machine, half of it the caller's.
 On the machine above it took 11 to 13 µs, and 23 to 26 with sleepers only. So there the pipeline's 9 million trips, once lists need none, cost at least 105 processor seconds, of which 60 are the mounts'.

@@ -25,4 +25,6 @@ Three callers repeat one kind of call for long enough to be served from stored a
 
 No difference showed in `link` under `protected_hardlinks`, `O_TRUNC` with `O_RDONLY`, `O_TMPFILE`, reopening through `/proc/self/fd`, extended attributes, times or datagrams. Journal 457 says what became of the five.
 
+These races missed [H2300](bug-H2300-a-removed-list-still-lets-its-user-in.md), which CI met. It shows readily only once the mount's answers are slowed.
+
 **Changed tests.** Two cases that count trips now mount with `-o acl`, and so count what they did before. No fault test was changed. **Not tried:** io_uring, programs of 32 bits, overlays, and older kernels.

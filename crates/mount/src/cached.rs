@@ -147,6 +147,8 @@ impl Shared {
     /// What the kernel has surely taken in, and whether that lies in a sealed tree.
     fn last_told(&self, thread: u32, id: INodeNo) -> Option<(Attr, bool)> {
         let (attr, is_fixed) = match self.kernel.steady_attributes(id) {
+            // Such a doubt begins only with new rights, which end the epoch.
+            Some(_) if self.doubts_kept_mode(id) => return None,
             Some(attr) => (attr, false),
             None => {
                 (self.kernel.fixed(id).filter(|node| !self.keeps_attributes_of(node))?.attr.clone(), true)

@@ -52,6 +52,12 @@ impl Shared {
             || !self.kernel_checks_acls && self.may_be_a_layer() && self.kernel.has_had_a_wide_mode(id)
     }
 
+    /// Whether the kernel may still go by a wide mode from before the inode's latest change, even if it has no list now. The
+    /// notices for older requests can make it drop any number of newer answers, so no answer can be relied on to refuse.
+    pub fn doubts_kept_mode(&self, id: INodeNo) -> bool {
+        !self.kernel_checks_acls && !is_past(id) && self.kernel.may_keep_an_old_wide_mode(id)
+    }
+
     pub fn may_be_a_layer(&self) -> bool {
         self.sealed.may_be_a_layer.load(Relaxed)
     }
@@ -106,24 +112,32 @@ impl Call {
     /// The last thing for a request for attributes that names no opening. It gives the mode to answer with.
     pub async fn judge(&self, id: INodeNo, core: &Core) -> Result<u16> {
         let (mount, thread) = (&*self.mount, self.pid);
-        if !mount.needs_judging(id, core)
-            || mount.passes_unjudged(&self.caller, &Glance::at(thread), id, core)
-        {
+        let passes = || {
+            !mount.needs_judging(id, core)
+                || mount.passes_unjudged(&self.caller, &Glance::at(thread), id, core)
+        };
+        if !mount.doubts_kept_mode(id) && passes() {
             return Ok(core.mode);
         }
         Box::pin(async {
             let (kernel, wide) = (&mount.kernel, wide_mode(core));
-            if wide != core.mode && !is_past(id) && !kernel.surely_keeps_mode(id) {
+            if mount.doubts_kept_mode(id) {
                 if self.caller.is_root() && kernel.is_the_helper(thread) {
                     kernel.note_helpers_check(id, core);
                     return Ok(wide);
                 }
                 kernel.make_keep_mode(id, core).await;
             }
+            let is_in_doubt = mount.doubts_kept_mode(id);
+            if !is_in_doubt && !mount.needs_judging(id, core) {
+                return Ok(core.mode);
+            }
+            let to_look = if core.kind == Kind::Directory { EXECUTE } else { READ };
             match Check::of(thread, core.kind).await {
-                Ok(Some(check)) => return self.judge_check(&check, core).map(|()| wide),
+                Ok(Some(check)) => return self.judge_check(&check, core, is_in_doubt).map(|()| wide),
                 Err(_)
                     if mount.may_be_a_layer()
+                        || is_in_doubt && self.caller.may(to_look, core).is_err()
                         || !mount.list_agrees(&self.caller, &Glance::at(thread), core) =>
                 {
                     return Err(Errno::Denied);
@@ -137,7 +151,8 @@ impl Call {
         .await
     }
 
-    fn judge_check(&self, check: &Check, core: &Core) -> Result<()> {
+    fn judge_check(&self, check: &Check, core: &Core, is_in_doubt: bool) -> Result<()> {
+        let by_kept_mode = |caller| if is_in_doubt { ALL } else { rights_by_mode(caller, core) };
         // A sealed tree's own mount judges no opening, and the ranks take any root for privileged.
         let is_judged_again = matches!(core.kind, Kind::File | Kind::Directory)
             && !(check.may_be_final || check.is_for_an_overlays_user)
@@ -151,7 +166,7 @@ impl Call {
                 let most = match check.is_for_an_overlays_user {
                     // The overlay's mode may be from when the inode had a list.
                     true if core.acl_in_force().is_none() => ALL,
-                    _ => rights_by_mode(&own.user, core),
+                    _ => by_kept_mode(&own.user),
                 };
                 let is_the_owner = own.user.uid == core.uid;
                 if check.is_for_an_overlays_user
@@ -165,7 +180,7 @@ impl Call {
             }
             _ if check.is_for_an_overlays_user => false,
             // The kernel acts with credentials that it keeps for somebody else.
-            _ => self.caller.may(check.wanted.unwrap_or(rights_by_mode(&self.caller, core)), core).is_ok(),
+            _ => self.caller.may(check.wanted.unwrap_or(by_kept_mode(&self.caller)), core).is_ok(),
         };
         if is_allowed { Ok(()) } else { Err(Errno::Denied) }
     }

@@ -63,8 +63,9 @@ impl Kernel {
         });
     }
 
-    pub fn surely_keeps_mode(&self, id: INodeNo) -> bool {
-        self.inodes.with(id, |known| known.permissions.keeping == Keeping::Surely)
+    pub fn may_keep_an_old_wide_mode(&self, id: INodeNo) -> bool {
+        self.inodes
+            .with(id, |known| known.permissions.has_been_wide && known.permissions.keeping != Keeping::Surely)
     }
 
     /// An overlay copies the kernel's mode once, and goes by that for as long as it has the inode.
