@@ -13,7 +13,7 @@ A model that had not written [the recalls of ranges](477-a-recall-names-ranges.m
 | Pauses of up to 2.5 s, handovers, killed holders, pins, renames and links across ranks | Held. The longest call took as long as the pause |
 | Six nodes that each sync their own bytes of one page | All 1,915 were kept, and the longest took 0.2 s |
 | A mapping of 420 MiB, with both nodes' bytes in its old pages, through a punch and a truncation | Held |
-| `pwrite` and then `syncfs` | **Another node loaded the old byte,** 4 times in 476. It does not wait for the pages that a change has passed, as `fsync` does |
+| `pwrite` and then `syncfs` | **Another node loaded the old byte,** 4 times in 476. It did not wait for the pages that a change had passed, as `fsync` does ([B2402](bug-B2402-syncfs-does-not-wait-for-passed-pages.md)) |
 
 **The changed tests.** Three cases are no longer expected to fail, and one has another bug's number. The stalled append may now come wholly after the other node's byte, where the kernel does not cut it. Where it does, the case still requires its first part to be there first. So all are as strict.
 
