@@ -163,6 +163,26 @@ def a_killed_mounts_pages_go_though_a_lease_keeps_others_from_opening_the_file(c
     )
 
 
+@case("A1014")
+def a_killed_mount_of_a_snapshot_keeps_its_pages(cluster, _, b):
+    (b / "f").write_bytes(b"old"), cluster.run("snapshot", "create", "s").check_returncode()
+    cluster.adapt_mount = lambda words: [*words, "--snapshot", "s"]
+    file = os.open((past := cluster.mount("past")) / "f", os.O_RDONLY)
+    mapping = mmap.mmap(file, 0, prot=mmap.PROT_READ)
+    assert mapping[:] == b"old"
+    await_end_of_connection(cluster.mounts[past])
+    (load := start(lambda: mapping[0])).join(60)
+    return load.exitcode == 0, f"a load ended with {load.exitcode}"
+
+
+@case("G2460")
+def a_mount_that_has_no_room_for_its_ledger_says_so(cluster, *_):
+    (path := cluster.folder / "c").mkdir(), cluster.undo.append(["umount", "-lq", path])
+    limited = ["prlimit", "--fsize=8192", *cluster.command, "mount", path]
+    said = subprocess.run(limited, capture_output=True, text=True, check=False).stderr
+    return "File too large" in said and not path.is_mount(), said
+
+
 @case("G2460")
 def a_hang_up_spares_a_mount_and_its_log_can_be_rotated(cluster, _, b):
     (path := cluster.folder / "c").mkdir(), cluster.undo.append(["umount", "-l", path])

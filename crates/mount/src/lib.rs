@@ -135,7 +135,10 @@ impl Mount {
             Arc::new(Shared::new(client, root, path.to_owned(), options, sealed, kernel_checks_acls));
         let keeper = Keeper::start(options.keeper.clone()).map_err(Error::Keeper)?;
         shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
-        shared.open_files.list_in(keeper.ledger.clone());
+        // The pages of a snapshot stay true, and a user's keeper could not drop them.
+        if !options.is_frozen() {
+            shared.open_files.list_in(keeper.ledger.clone());
+        }
         shared.hold_what_the_kernel_has(root);
         if let Some(top) = top {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;

@@ -222,7 +222,7 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
 
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
-    ignore_hang_ups();
+    ignore_needless_signals();
     avoid_the_oom_killer(MOUNTS_OOM_SCORE);
     args.daemon.prepare_process();
     crate::allocator::keep_buffers();
@@ -269,11 +269,14 @@ pub fn keep() -> Result<()> {
     Ok(rankfs_mount::run_keeper()?)
 }
 
-/// A terminal sends SIGHUP when it closes, and log rotation often does. The mount's children ignore it too.
+/// A terminal sends SIGHUP when it closes, and log rotation often does. SIGXFSZ would end the mount for a limit on
+/// the size of its log or its keeper's ledger, where an error is enough. The mount's children ignore both too.
 #[expect(unsafe_code, reason = "a call of the C library")]
-fn ignore_hang_ups() {
-    // SAFETY: no handler is installed.
-    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+fn ignore_needless_signals() {
+    for signal in [libc::SIGHUP, libc::SIGXFSZ] {
+        // SAFETY: no handler is installed.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
 }
 
 /// It takes CAP_SYS_RESOURCE. A lower score that an administrator has given stays.
