@@ -45,4 +45,6 @@ What is left is [B29](bug-B29-a-killed-mount-stays.md)'s: on an older kernel, ki
 ## Tests
 `cases/keeper.py` tries the 24 orders of killing the three processes and unmounting, each also with some stopped, beside jobs that store, read, sync and have pages dropped. It demands that every process, the connection and the loop device end.
 
+On Linux 6.1, under emulation, none of the 48 left anything. The 630 orders with a stop for each process are a case to run by hand.
+
 A wrong guess of the test's own: it told an order's processes by their UTS namespace's number, and the kernel gives that to another namespace as soon as one ends. So it killed a neighbour's mount, until it kept the namespace open.

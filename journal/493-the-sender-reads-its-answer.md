@@ -36,6 +36,25 @@ Everything shared three cores of a machine whose load was over 900, so differenc
 
 The second gains little alone, and more on top of the others, since the holder then keeps one core awake and not two. The switch for it had no spinner, and borrowed any connection to another daemon.
 
+The gains of the fifth were not measured.
+
+## What it costs under load
+These are the same build and three cores, with all switches off or on, in turn, at a load of 70 to 100.
+
+With 12 jobs at once, the mean make went from 4,633 to 5,077 µs, `chmod` from 2,480 to 1,899 and `mkdir` from 2,934 to 2,465. So where cores are short, there is little gain or none.
+
+`kestrel --ranks 1 --clients 200 --faults 0 --seconds 5` had no wrong answer. Its load generator shared those cores, so the spinners may mostly have given up. Nobody has measured it on idle cores, where a lightly loaded holder should use more.
+
+| Offered a second | Served, off | On | The holder's processor seconds, off | On |
+|---|---|---|---|---|
+| 200 | 199, 195, 188 | 193, 157, 140 | 0.62, 0.45, 0.53 | 0.58, 0.49, 0.57 |
+| 5,000 | 4,985, 5,078, 5,014 | 5,014, 4,987, 4,937 | 3.52, 3.84, 3.65 | 3.69, 3.55, 3.93 |
+| All that it takes | 11,261, 24,487, 17,302 | 13,713, 23,630, 17,788 | 4.28, 7.02, 6.69 | 4.91, 6.42, 6.52 |
+
+Two runs at 200 served less with the switches on. Their longest hundredth waited under 5 ms, so the server held nobody up. That was not traced.
+
+A tester (a model) found no wrong answer in 2,660 files that it wrote and read through pauses and takeovers. Beside a starved poller, a bystander's worst wait was 78 and 93 ms, against 47 and 48 before. That may be noise, or the poller may have had the connection.
+
 ## A wrong guess
 The first form took the connection that the thread had last written to, and delivered its messages to the mount's client. But a mount has another client for each snapshot that is read. Two of 187 cases hung in a read under `.snap`, whose answer had gone to the wrong machine. A borrowed connection now comes with its own driver.
 
