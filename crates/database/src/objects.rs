@@ -272,12 +272,16 @@ impl Objects {
 
     /// For a holder, an object is missing either because a successor dropped it, or through damage.
     pub async fn as_holder<T>(&self, epoch: Epoch, result: Fallible<T>) -> Fallible<T> {
-        if !result.as_ref().is_err_and(Failure::is_missing) {
-            return result;
+        if result.as_ref().is_err_and(Failure::is_missing) {
+            self.still_holds(epoch).await?;
         }
+        result
+    }
+
+    pub async fn still_holds(&self, epoch: Epoch) -> Fallible<()> {
         match self.find(Object::Manifest).await? {
             Some(guard) if guard.epoch > epoch => Err(Failure::Fenced),
-            _ => result,
+            _ => Ok(()),
         }
     }
 

@@ -176,7 +176,7 @@ impl<L: Ledger> Database<L> {
             while let Some((id, job)) = snapshots.next_job(objects, u64::MAX) {
                 jobs.run(job, move |fetched| Finished::Estate(rank, Errand::Rows(id, fetched)));
             }
-            while let Some(job) = pages.next_job() {
+            while let Some(job) = pages.next_job(None) {
                 jobs.run(job, move |pages| Finished::Estate(rank, Errand::Pages(pages)));
             }
             snapshots.maintain(tick, cache_bytes);

@@ -140,7 +140,7 @@ impl<L: Ledger> Database<L> {
             self.fetch_for_snapshots(jobs);
         }
         while is_open(Lane::PackRead)
-            && let Some(job) = self.packs.cache.next_job()
+            && let Some(job) = self.packs.cache.next_job(Some((&self.objects, self.last_id.epoch)))
         {
             jobs.run(job, Finished::Pages);
         }

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rankfs_proto::{Instant, machine::Job};
+use rankfs_proto::{Epoch, Instant, machine::Job};
 
 use super::{PackId, PackStore, Pointer, stored::tail_of};
 use crate::{
     Cold, Miss, Tuning,
     failure::Fallible,
+    objects::Objects,
     table::{MAX_OVERSHOOT, PROTECTED_TICKS, Tick},
     waits::Waits,
 };
@@ -145,14 +146,18 @@ impl PageCache {
         ColdPages { first, last: lacking.next_back().unwrap_or(first), ..cold }
     }
 
-    pub fn next_job(&mut self) -> Option<Job<FetchedPages>> {
+    /// `holder` is the rank's objects and its holder's epoch, if a successor of that one may delete these packs.
+    pub fn next_job(&mut self, holder: Option<(&Objects, Epoch)>) -> Option<Job<FetchedPages>> {
         let cold = (self.running < MAX_READS).then(|| self.waits.next())??;
         self.running += 1;
         let (ColdPages { pack, first, last }, page_bytes) = (cold, self.tuning.page_bytes);
-        let store = self.store.clone();
+        let (store, holder) = (self.store.clone(), holder.map(|(objects, epoch)| (objects.clone(), epoch)));
         Some(Job::light(async move {
-            let read =
+            let mut read =
                 store.read(pack, first * page_bytes as u32, (last + 1 - first) as usize * page_bytes).await;
+            if let Some((objects, epoch)) = holder.filter(|_| read.as_ref().is_ok_and(|it| it.is_empty())) {
+                read = objects.still_holds(epoch).await.and(read);
+            }
             let pages = read.map(|bytes| {
                 let mut pages: Vec<_> = pages_of(pack, first, &bytes, page_bytes).collect();
                 // Those beyond the end are empty, so that nobody waits for them again.
