@@ -11,3 +11,6 @@ But each `stat` that was under way could send a notice. The mount renewed the ke
 **Mend.** One rule, whatever the inode has now: if it has had a wide mode, and the kernel has not surely taken in the latest, the helper makes it do so. If that fails, the mount judges each check as if the kernel allowed everything. No answer is stored meanwhile.
 
 **Test.** `a_removed_list_lets_nobody_in_though_the_mounts_answers_are_slow`, which failed three times of three without the mend.
+
+**A wrong refusal, found beside it.** With the mount's `openat` delayed, the friend was once *refused* just after a list was added, in about 500 turns. By my reading, a `stat` from before the change had sent its notice late and marked the kernel's mode as out of the helper's reach.
+Each later `stat` then spoilt the wide answers. Such a notice now only has the helper try again, and nobody goes on before a try has counted or 2 s have passed. After that 978 delayed turns had no wrong answer, which is too few to prove it, and no case stages it.

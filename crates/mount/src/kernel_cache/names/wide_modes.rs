@@ -56,8 +56,9 @@ impl Kernel {
     /// The same whatever it keeps.
     pub fn show_true_mode(&self, id: INodeNo, thread: u32) {
         self.inodes.with(id, |known| {
-            if known.permissions.keeping != Keeping::Surely {
-                known.permissions.keeping = Keeping::OutOfReach;
+            // This request is from before the latest change, and its notice may spoil the helper's answer.
+            if let Keeping::Cleared { .. } = known.permissions.keeping {
+                known.permissions.keeping = Keeping::Unknown;
             }
             self.forbid_keeping(id, known, thread);
         });
@@ -75,6 +76,13 @@ impl Kernel {
 
     /// Has the helper make the kernel take the latest mode in, unless that has failed before.
     pub async fn make_keep_mode(&self, id: INodeNo, core: &Core) {
+        let began = Instant::now();
+        // An older request, or another change, can spoil a try.
+        while self.try_to_make_keep_mode(id, core).await && began.elapsed() < PATIENCE {}
+    }
+
+    /// False if there was nothing to try.
+    async fn try_to_make_keep_mode(&self, id: INodeNo, core: &Core) -> bool {
         let cleared_at = self.inodes.with(id, |known| {
             if known.permissions.keeping == Keeping::Unknown {
                 self.drop_pending_answers(id);
@@ -83,7 +91,7 @@ impl Kernel {
             let Keeping::Cleared { at, .. } = known.permissions.keeping else { return None };
             Some((at, known.openings > 0))
         });
-        let Some((at, is_open)) = cleared_at else { return };
+        let Some((at, is_open)) = cleared_at else { return false };
         let asking = async {
             match core.kind {
                 Kind::Directory => self.walk(self.directory_path(id)?.join(".")).await.ok(),
@@ -102,6 +110,7 @@ impl Kernel {
                 known.permissions.keeping = if is_kept { Keeping::Surely } else { Keeping::OutOfReach };
             }
         });
+        true
     }
 
     /// For the helper's request, which is about to be answered with the wide form of this mode.
