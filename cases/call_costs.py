@@ -16,7 +16,8 @@ import time
 
 from acls import setfacl
 from loans import STRANGER, lend
-from rig import become, case, fails
+from rig import become, case, fails, on
+from widened_modes import without_kernel_lists
 
 CALLS = 40
 TURNS_TO_WARM_UP = 6
@@ -93,7 +94,7 @@ def costs(cluster, mount, calls):
 
 
 def within(cluster, mount, calls, budgets):
-    """The trips are exact. Those for lists are left out, since only some kernels can do without them.
+    """The trips are exact. Those for lists are left out, since `-o noacl` does without them.
 
     A directory that has just changed is not cached for up to two seconds, so the mount gets several turns to become warm.
     """
@@ -174,6 +175,7 @@ def another_jobs_open_directory_costs_no_look(cluster, a, b):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
     """Three directories and the file have a list that lets the caller read, and others write."""
     folder = others_software(a)

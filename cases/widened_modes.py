@@ -1,6 +1,6 @@
 """A kernel that is not told of access lists keeps a wider mode, and the mount judges what that lets through.
 
-Each case compares with a local disk, so it holds too where the kernel is told of lists.
+The mounts have `-o noacl`, and each case compares with a local disk.
 """
 
 import ctypes
@@ -17,12 +17,17 @@ from pathlib import Path
 from access import local_disk, mount_with
 from acls import ACCESS, FRIEND, GROUP, MEMBER, OWNER, STRANGER, setfacl, verdict
 from loans import trips_of_a_stat
-from rig import become, case
+from rig import become, case, on
 
 OTHER_GROUP, PARTNER, OF_BOTH = 7010, 7011, 7012
 LIBC = ctypes.CDLL(None, use_errno=True)
 ANY_EVENT, CAPABILITIES_VERSION, NEW_USERS = 0xFFF, 0x20080522, 0x10000000
 RIGHTS = ["-", "r", "w", "x", "rx", "rw", "wx", "rwx"]
+
+
+def without_kernel_lists(cluster):
+    cluster.adapt_mount = lambda words: [*words, "-o", "noacl"]
+    return []
 
 
 def give_up_capabilities():
@@ -158,6 +163,7 @@ def differences(ours, disks, may_change):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def lists_are_judged_as_on_a_disk(cluster, a, b):
     """On the node that has set them, which knew each inode without its list, and on another."""
     disk = local_disk(cluster)
@@ -165,7 +171,13 @@ def lists_are_judged_as_on_a_disk(cluster, a, b):
     return verdict([it for top in (a, b) for it in differences(top / "tree", disk / "tree", True)][:10], [])
 
 
+@case("H280")
+def lists_are_judged_as_on_a_disk_by_the_kernel_too(cluster, a, b):
+    return lists_are_judged_as_on_a_disk(cluster, a, b)
+
+
 @case("H2322")
+@on(without_kernel_lists)
 def lists_in_sealed_trees_and_snapshots_are_judged_as_on_a_disk(cluster, a, b):
     disk = local_disk(cluster)
     make_listed_trees([a / "tree", disk / "tree"], 6)
@@ -190,6 +202,7 @@ def overlay(cluster, lower, name, writable_on=None):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def lists_under_an_overlay_are_judged_as_on_a_disk(cluster, a, b):
     """The overlay asks in root's name, whoever uses it. One is read-only, and one copies up to a local disk."""
     disk = local_disk(cluster)
@@ -202,6 +215,7 @@ def lists_under_an_overlay_are_judged_as_on_a_disk(cluster, a, b):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def an_overlay_keeps_no_wide_mode_once_the_list_has_gone(cluster, a, b):
     """It copies the kernel's mode once. A stranger had no right with the list, and has none without it."""
     (a / "tree").mkdir()
@@ -218,6 +232,7 @@ def an_overlay_keeps_no_wide_mode_once_the_list_has_gone(cluster, a, b):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def a_list_does_not_make_a_sticky_directory_public(cluster, a, b):
     """Linux follows nobody else's link in a sticky directory that all may write to. A project's is not such a one."""
     (a / "project").mkdir()
@@ -264,6 +279,7 @@ def change_a_list_beside_stats(a, b, lookers, turns):
 
 
 @case("H280")
+@on(without_kernel_lists)
 def a_new_list_counts_at_once_beside_stats(cluster, a, b):
     """Each `stat` makes the kernel drop the answers that are on their way. It must still take the wider mode in, though the
     friend's walks begin at the directory, and so have no look-up."""
@@ -271,6 +287,7 @@ def a_new_list_counts_at_once_beside_stats(cluster, a, b):
 
 
 @case("H2300")
+@on(without_kernel_lists)
 def a_removed_list_lets_nobody_in_though_the_mounts_answers_are_slow(cluster, a, b):
     """Then the notices and answers for older requests make the kernel drop the friend's, and it still has the wide mode. From
     about the fortieth turn the name inside is lent, so that no look-up would refuse the friend either."""
@@ -289,17 +306,17 @@ def a_removed_list_lets_nobody_in_though_the_mounts_answers_are_slow(cluster, a,
 
 
 @case("H280")
-def the_kernel_is_told_of_lists_only_if_it_would_hide_them_otherwise(cluster, a, b):
-    """So the mount's probe of the kernel must agree with what a mount that does not tell it shows."""
+def the_kernel_is_told_of_lists_by_default(cluster, a, b):
     (a / "dir/inner").mkdir(parents=True)
     setfacl("-m", f"u:{FRIEND}:rx", a / "dir")
     told, untold, default = (mount_with(cluster, it, f"nolend,{it}") for it in ("acl", "noacl", "rw"))
-    hides = as_one_of_them("friend", lambda: outcome(list_from_inside, untold / "dir")) == "ENODATA"
+    listed = as_one_of_them("friend", lambda: outcome(list_from_inside, default / "dir"))
     trips = as_one_of_them("friend", lambda: [trips_of_a_stat(top, "dir/inner") for top in (told, untold, default)])
-    return trips == [7, 5, 7 if hides else 5], f"the kernel hides lists: {hides}; trips: {trips}"
+    return verdict([listed, trips], [None, [7, 5, 7]])
 
 
 @case("H280")
+@on(without_kernel_lists)
 def a_directory_that_a_list_makes_only_writable_can_be_moved(cluster, a, b):
     """Moving it to another parent changes its `..`, which takes no right to search it."""
     for name in ("from", "to", "from/writable", "from/readable"):

@@ -34,3 +34,7 @@ I knew of that from the kernel's source: 6.12's latest stable release has the me
 ## Tests
 `cases/widened_modes.py` makes up to 38 kinds of call as each of nine users on random lists, and compares with tmpfs: on two nodes, in a sealed tree, its own mount, `.snap`, a mounted snapshot, and two kinds of overlay. It found [H2322](bug-H2322-a-program-under-snap-needs-to-be-readable.md), which `bec01b4e` has too.
 One more case changes a list 60 times beside loops of `fstat`.
+
+## It is not the default
+It was, for an hour. But lists had to work as on ext4, and the differences above remain. A tester and then CI's script also found two ways in which somebody was let in, the second by a rare race ([H2300](bug-H2300-a-removed-list-still-lets-its-user-in.md)). Nobody has tried to break that mend.
+So a live mount keeps the flag, and this is what `-o noacl` does. A sealed tree's own mount still goes without the flag, since its lists cannot change.

@@ -51,10 +51,10 @@ pub struct Options {
     // journal 286.
     /// Shows the snapshots under `.snap`.
     pub snap: bool,
-    // Neither `acl` nor `noacl` is given by default. The kernel is then told of lists only if it would otherwise show wrong ones.
-    // Being told costs a second trip for each step of a path that is not the caller's own. Turn `acl` on to rule the mount's
-    // own judging out as the cause of a fault. Turn `noacl` on to save that trip on such a kernel too, where nobody uses
-    // lists: `getfacl` may miss one there. See journals 187 and 457.
+    // `noacl` is off by default. It has the mount judge by access lists in the kernel's place, which saves one of two trips for each
+    // step of a path that is not the caller's own. It is off because some calls on inodes with lists then differ from ext4's, and
+    // many kernels hide lists from `getfacl`. Turn it on where nobody uses lists. A sealed tree's own mount has it by default if
+    // the kernel hides none. See journals 187 and 457.
     /// Whether the kernel is told of access control lists. The mount and the ranks go by them anyway.
     acl: Option<bool>,
     // `mmap` is off by default. It matters only on a mount that the kernel does not tell of `sync` and `syncfs`, where it
@@ -129,7 +129,9 @@ impl Options {
     pub(crate) fn kernel_checks_acls(&self, top: Option<&Core>) -> bool {
         !callers::can_trace()
             || top.is_some_and(|top| !top.acls.is_empty() || callers::has_a_private_pid_namespace())
-            || self.acl.unwrap_or_else(|| !kernel_always_asks_for_lists().is_ok_and(|asks| asks))
+            || self
+                .acl
+                .unwrap_or_else(|| top.is_none() || !kernel_always_asks_for_lists().is_ok_and(|asks| asks))
     }
 
     // `sync` is off by default. With it, every change is safe once it returns, so an eviction loses none. It is off
