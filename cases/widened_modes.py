@@ -312,7 +312,7 @@ def the_kernel_is_told_of_lists_by_default(cluster, a, b):
     told, untold, default = (mount_with(cluster, it, f"nolend,{it}") for it in ("acl", "noacl", "rw"))
     listed = as_one_of_them("friend", lambda: outcome(list_from_inside, default / "dir"))
     trips = as_one_of_them("friend", lambda: [trips_of_a_stat(top, "dir/inner") for top in (told, untold, default)])
-    return verdict([listed, trips], [None, [7, 5, 7]])
+    return verdict([listed, trips], [os.getxattr(a / "dir", ACCESS), [7, 5, 7]])
 
 
 @case("H280")

@@ -197,6 +197,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 453 [453. Trying to break stored answers and wide modes](453-trying-to-break-stored-answers-and-wide-modes.md)
 - 490 [490. Attacking the keeper](490-attacking-the-keeper.md)
 - 493 [493. The sender reads its answer, and servers poll while they are busy](493-the-sender-reads-its-answer.md)
+- 458 [458. Attacks on the pollers, and on judging by lists](458-attacks-on-the-pollers-and-on-judging.md)
+- 459 [459. Where the pipeline's time goes](459-where-the-pipelines-time-goes.md)
+- 494 [494. Attacking the mount's refusals](494-attacking-the-refusals.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -818,6 +821,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2441 | [Under Yama's strictest setting, `rm ../result` removes the wrong file](bug-C2441-under-yama-dot-dot-leads-to-the-old-parent.md) | mended |
 | C2442 | [`..` is old if tracing is forbidden after the mount has started](bug-C2442-tracing-is-forbidden-after-the-start.md) | mended |
 | C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | open |
+| C2445 | [A loop device cannot read from a mount in a private PID namespace](bug-C2445-a-loop-device-fails-in-a-pod.md) | mended |
+| C2446 | [`..` is old if the mount cannot start its helper](bug-C2446-dot-dot-is-old-without-a-helper.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -973,6 +978,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E2156 | [After a repair and a drain, `quota list` never ends](bug-E2156-a-repair-leaves-a-stub-that-leads-to-itself.md) | mended |
 | E2158 | [The health check resumes a node without its second `noauto` mount](bug-E2158-a-node-resumes-without-its-second-mount.md) | mended |
 | E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | mended |
+| E2500 | [A deposed holder takes a deleted pack for damaged](bug-E2500-a-deposed-holder-takes-a-deleted-pack-for-damaged.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -1200,6 +1206,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H2052 | [Another node's rename strips a chrooted job's binds](bug-H2052-a-rename-strips-a-chrooted-jobs-binds.md) | mended |
 | H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | mended in the simulator's check |
 | H2322 | [A program under `.snap` runs only if its caller may read it](bug-H2322-a-program-under-snap-needs-to-be-readable.md) | mended |
+| H2300 | [A removed list still lets its user in](bug-H2300-a-removed-list-still-lets-its-user-in.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
