@@ -1,6 +1,6 @@
 # 494. Attacking the mount's refusals
 
-A model that had not written them tried the rules of [487](487-refusing-what-cannot-be-kept.md) and [488](488-a-mount-sees-its-callers.md) on real processes, on Linux 7.3 and the local store.
+A model that had not written them tried the rules of [487](487-refusing-what-cannot-be-kept.md) and [488](488-a-mount-sees-its-callers-or-does-not-start.md) on real processes, on Linux 7.3 and the local store.
 
 ## Found
 | What | `bec01b4e` | Entry |
