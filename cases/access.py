@@ -126,6 +126,7 @@ class Raw:
             version = probe.recv(9)[6:8]
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.set_alpn_protocols([f"rankfs/{version[0] - 10}"])
         context.load_cert_chain(
             cluster.folder / credential / "credentials/client.pem", cluster.folder / credential / "key.pem"
         )

@@ -103,7 +103,7 @@ impl<M: Machine> Rig<M> {
 pub fn monitor(count: usize, store: &rankfs_store::MemoryStore) -> Rig<rankfs_monitor::Monitor> {
     let monitors = (0..count).map(|index| format!("monitor{index}")).collect();
     let config =
-        rankfs_monitor::MonitorConfig { index: 0, rack: None, monitors, initial_ranks: 2, initial_key: Default::default(), credential: "monitor".into(), pid: 1, build: String::new(), incarnation: 1 };
+        rankfs_monitor::MonitorConfig { index: 0, rack: None, monitors, initial_ranks: 2, initial_key: Default::default(), credential: "monitor".into(), pid: 1, build: String::new(), level: Default::default(), initial_level: Default::default(), incarnation: 1 };
     let mut rig = Rig::new(rankfs_monitor::Monitor::new(config, std::sync::Arc::new(store.clone())));
     (0..4).for_each(|_| rig.wait(Duration::from_millis(500)));
     rig

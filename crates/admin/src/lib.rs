@@ -20,5 +20,6 @@ pub mod scan;
 pub mod snapshots;
 pub mod status;
 pub mod subtree;
+pub mod upgrade;
 
 pub use monitors::Admin;

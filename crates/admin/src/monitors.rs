@@ -65,6 +65,12 @@ impl Admin {
         views.into_iter().max_by_key(|status| status.map_version).ok_or_else(|| self.no_answer())
     }
 
+    /// Each monitor's own answer, if it gives one.
+    pub(crate) async fn ask_each(&self, request: AdminRequest) -> Vec<Option<AdminResponse>> {
+        futures::future::join_all(self.monitors.iter().map(|address| self.ask(address, request.clone())))
+            .await
+    }
+
     /// Returns once the monitors have made the action durable.
     pub async fn act(&self, action: Action) -> Result<()> {
         let deadline = time::Instant::now() + ACTION_PATIENCE;
@@ -169,7 +175,8 @@ impl MonitorClient {
             });
             Conn::Dialed(id)
         });
-        let patience = if request == AdminRequest::Status { ANSWER_PATIENCE } else { ACTION_PATIENCE };
+        let patience =
+            if matches!(request, AdminRequest::Act(_)) { ACTION_PATIENCE } else { ANSWER_PATIENCE };
         out.push(Effect::Send { conn, message: Control::AdminRequest { id, request }.into() });
         let (answer, answered) = oneshot::channel();
         self.questions.insert(id, Question { conn, deadline: now.instant + patience, answer });

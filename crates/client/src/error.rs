@@ -81,6 +81,8 @@ pub enum ConnectError {
     Refused { address: String, reason: String },
     #[error("this credential has been revoked: ask the administrator for a new one")]
     Revoked,
+    #[error(transparent)]
+    Misfit(rankfs_proto::level::Misfit),
     #[error("no monitor answered at {}: is the cluster up?", .0.join(", "))]
     NoMonitor(Vec<String>),
 }

@@ -37,7 +37,7 @@ pub async fn find_damage(store: &SharedStore) -> Option<String> {
     let (name, copy) = (second_copy::OBJECT, store.load(second_copy::OBJECT).await);
     let stored = match load(store).await {
         Ok(stored) => stored,
-        Err(damage) => return Some(damage),
+        Err(damage) => return Some(damage.into()),
     };
     match copy.map(|(bytes, _)| Record::decode(&bytes)) {
         Ok(Ok(copy)) => (copy.version > stored.version).then(|| {

@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Identity, Instant, Message, Role,
-    control::{Action, AdminRequest, AdminResponse, Control, Lull, PublicStatus, RankMap},
+    control::{Action, AdminRequest, AdminResponse, Control, Lull, MountsBuild, PublicStatus, RankMap},
     machine::{Conn, Effect},
     mark,
 };
 
-use crate::{Monitor, Out, record::Record, send};
+use crate::{
+    Monitor, Out,
+    record::{Record, Unreadable},
+    send,
+};
 
 impl Monitor {
     pub(crate) fn accept(&mut self, conn: Conn, peer: Identity, out: &mut Out) {
@@ -61,7 +65,8 @@ impl Monitor {
             (Role::Server, Control::Orders(newer)) => self.map_store.hear_of(now, Record::from_orders(newer)),
             (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
             (Role::Client | Role::Admin, Control::FallenBack(it)) => self.waits.hear_of_fallback(conn, it),
-            (Role::Client | Role::Admin, Control::Mounted(it)) => self.waits.hear_of_mount(conn, it),
+            (Role::Client | Role::Admin, Control::Mounted(it)) => self.enrol(conn, it, true),
+            (Role::Client | Role::Admin, Control::Running(it)) => self.enrol(conn, it, false),
             (Role::Client | Role::Admin, Control::Appeal { seats, secret, settled }) => {
                 if self.accepted.get(&conn).is_some_and(|peer| self.appeals.admit(now, conn, peer)) {
                     self.appeals.hear(now, conn, &seats, secret, &settled);
@@ -96,8 +101,11 @@ impl Monitor {
                 }
             }
             (Role::Monitor, Control::Gossip(bytes)) => {
-                let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
-                record.into_iter().for_each(|record| self.map_store.adopt(record));
+                match self.quorum.hear(conn, &bytes) {
+                    Ok(record) => record.into_iter().for_each(|record| self.map_store.adopt(record)),
+                    Err(Unreadable::Later(level)) => self.map_store.hear_of_later(level),
+                    Err(Unreadable::Other(_)) => return false,
+                }
                 self.next_round = now;
             }
             (Role::Monitor, Control::AdminResponse { id, response }) => {
@@ -109,6 +117,12 @@ impl Monitor {
         true
     }
 
+    fn enrol(&mut self, conn: Conn, program: MountsBuild, is_mount: bool) {
+        if let Some(peer) = self.accepted.get(&conn) {
+            self.roster.hear(conn, peer.level, program, is_mount);
+        }
+    }
+
     fn ask(&mut self, now: Instant, conn: Conn, id: u64, request: AdminRequest, out: &mut Out) {
         let Some(asker) = self.accepted.get(&conn) else { return };
         let response = match request {
@@ -116,6 +130,10 @@ impl Monitor {
                 AdminResponse::Status(Box::new(PublicStatus::from(self.status(now)).into_inner()))
             }
             AdminRequest::Status => AdminResponse::Status(Box::new(self.status(now))),
+            AdminRequest::Clients if asker.needs_tokens() => {
+                AdminResponse::Refused(format!("`{}` may not list the clients", asker.name))
+            }
+            AdminRequest::Clients => AdminResponse::Clients(self.roster.clients()),
             AdminRequest::Act(action) => match self.permit(asker, &action) {
                 Err(reason) => AdminResponse::Refused(reason),
                 Ok(()) => {
@@ -156,6 +174,7 @@ impl Monitor {
         self.accepted.remove(&conn);
         self.subscribers.remove(conn);
         self.waits.forget(conn);
+        self.roster.forget(conn);
         self.appeals.forget(conn);
         if self.watch.closed(now, conn) | self.quorum.closed(now, conn) {
             self.next_round = now;

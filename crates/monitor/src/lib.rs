@@ -20,6 +20,7 @@ mod quorum;
 mod record;
 pub mod repair;
 mod requests;
+mod roster;
 mod second_copy;
 mod status;
 mod subscribers;
@@ -30,13 +31,15 @@ mod watch;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Identity, Instant, Now,
+    Identity, Instant, Level, Now,
     control::{Appeals, Control, Rack, RankMap},
+    level::Misfit,
     machine::{Conn, Effect, Event, Machine},
     token::ClusterKey,
 };
 use rankfs_store::{SharedStore, osds::Osds};
 
+pub use self::quorum::Gossip;
 use self::{
     goodbyes::Goodbyes,
     map_store::MapStore,
@@ -44,6 +47,7 @@ use self::{
     quorum::{Quorum, View},
     record::Record,
     requests::Requests,
+    roster::Roster,
     subscribers::Subscribers,
     survey::Survey,
     waits::Waits,
@@ -81,11 +85,15 @@ pub struct MonitorConfig {
     pub initial_ranks: u16,
     /// Random. It too is used only for the first map.
     pub initial_key: ClusterKey,
+    /// Likewise.
+    pub initial_level: Level,
     /// The name of its own.
     pub credential: String,
     pub pid: u32,
     /// Of its program.
     pub build: String,
+    /// The newest that its program knows.
+    pub level: Level,
     /// Different for each run of the process.
     pub incarnation: u64,
 }
@@ -99,6 +107,7 @@ pub struct Monitor {
     subscribers: Subscribers,
     requests: Requests,
     waits: Waits,
+    roster: Roster,
     appeals: Appeals,
     goodbyes: Goodbyes,
     osds: OsdWatch,
@@ -118,10 +127,14 @@ impl Monitor {
             accepted: BTreeMap::new(),
             watch: Watch::default(),
             quorum: Quorum::new(&config),
-            map_store: MapStore::new(metadata, Record::first(config.initial_ranks, config.initial_key)),
+            map_store: MapStore::new(
+                metadata,
+                Record::first(config.initial_ranks, config.initial_key, config.initial_level),
+            ),
             subscribers: Subscribers::default(),
             requests: Requests::default(),
             waits: Waits::default(),
+            roster: Roster::default(),
             appeals: Appeals::default(),
             goodbyes: Goodbyes::default(),
             osds: OsdWatch::new(&config.monitors),
@@ -151,6 +164,11 @@ impl Monitor {
         self.quorum.leads()
     }
 
+    /// Why its process must exit, if so. It could only give its subscribers a map that never changes.
+    pub fn misfit(&self) -> Option<Misfit> {
+        self.config.level.check_daemon(self.map_store.level()?).err()
+    }
+
     /// Tells servers and subscribers of a new record, however this monitor came by it.
     fn publish(&mut self, now: Instant, out: &mut Out) {
         let Some(record) = self.map_store.record().cloned() else { return };
@@ -168,6 +186,7 @@ impl Monitor {
             rack: self.config.rack.clone(),
             pid: self.config.pid,
             build: self.config.build.clone(),
+            level: self.config.level,
             monitors: self.config.monitors.clone(),
             hears: self.quorum.heard(now),
             is_settled: self.started.is_some_and(|started| now - started >= SETTLING),
@@ -176,10 +195,17 @@ impl Monitor {
             waiting: self.waits.summary(),
             stopped: self.waits.stopped(),
             fallen_back: self.waits.fallen_back(),
-            mounts: self.waits.mounts(),
+            mounts: self.roster.mounts(),
             sightings: self.watch.sightings(now),
             osds: self.osds.report(now),
         }
+    }
+
+    /// Indexed like the configuration. None for a monitor that this one does not hear.
+    fn views<'a>(&'a self, now: Instant, own: &'a View) -> impl Iterator<Item = Option<&'a View>> {
+        let view_of =
+            move |index| if index == self.config.index { Some(own) } else { self.quorum.view_of(now, index) };
+        (0..self.config.monitors.len()).map(view_of)
     }
 
     /// One round of looking, telling the other monitors, and deciding.
@@ -209,7 +235,7 @@ impl Monitor {
             self.map_store.latency(),
             out,
         );
-        if self.quorum.leads() {
+        if self.quorum.leads() && self.misfit().is_none() {
             let order = self.osds.decide(now.instant, &self.quorum.reporters(now.instant, &view));
             self.call_ceph(order, out);
             self.lead(now, &view, out);
@@ -235,7 +261,9 @@ impl Monitor {
         }
         let mut draft = plan::Draft::new(record, &survey, now.wall);
         // Even a request that changes nothing is answered by a swap, which proves the record current.
-        let asked = self.requests.decide(|action| draft.act(action));
+        draft.give_first_level(self.config.level);
+        let levels: Vec<_> = self.views(now.instant, view).map(|view| Some(view?.level)).collect();
+        let asked = self.requests.decide(|action| draft.act(action, &levels));
         draft.list_monitors(&self.config.monitors);
         let next = draft.finish();
         let (changed, deposes) = (next != **record, next.deposes_since(record));

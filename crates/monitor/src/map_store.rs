@@ -10,7 +10,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Instant,
+    Instant, Level,
     control::{MAP_OBJECT, RANK_OBJECTS},
     machine::{Effect, Job},
     mark,
@@ -18,7 +18,11 @@ use rankfs_proto::{
 };
 use rankfs_store::{Guard, SharedStore, StoreError};
 
-use crate::{Done, Finished, Out, record::Record, second_copy};
+use crate::{
+    Done, Finished, Out,
+    record::{Record, Unreadable},
+    second_copy,
+};
 
 pub const FIRST_EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -31,7 +35,7 @@ const BACK_OFF: Duration = Duration::from_millis(50);
 
 pub enum Outcome {
     /// No record if it has not changed.
-    Read(Result<Option<Record>, String>),
+    Read(Result<Option<Record>, Unreadable>),
     Wrote(Result<Record, StoreError>),
 }
 
@@ -59,6 +63,8 @@ pub struct MapStore {
     unsure: bool,
     /// A read has been answered since the last poll.
     just_answered: bool,
+    /// Of a record that this release cannot read.
+    later_level: Option<Level>,
 }
 
 impl MapStore {
@@ -77,11 +83,20 @@ impl MapStore {
             failures: None,
             unsure: false,
             just_answered: false,
+            later_level: None,
         }
     }
 
     pub fn record(&self) -> Option<&Arc<Record>> {
         self.record.as_ref()
+    }
+
+    pub fn level(&self) -> Option<Level> {
+        self.later_level.or(self.record.as_ref().map(|record| record.map.level))
+    }
+
+    pub fn hear_of_later(&mut self, level: Level) {
+        self.later_level = Some(level);
     }
 
     /// Takes a record that is known to have been stored, if it is newer.
@@ -93,7 +108,9 @@ impl MapStore {
 
     /// Takes a server's word that this record was stored once.
     pub fn hear_of(&mut self, now: Instant, record: Record) {
-        if record.is_coherent() && self.newest().is_some_and(|known| known.version < record.version) {
+        // To put a later one back would be to store it in this release's format.
+        let is_known = record.is_coherent() && record.map.level <= Level::NEWEST;
+        if is_known && self.newest().is_some_and(|known| known.version < record.version) {
             (self.reported, self.next_read) = (Some(Arc::new(record)), now);
         }
     }
@@ -172,7 +189,10 @@ impl MapStore {
                 self.reading_since.take().into_iter().for_each(|sent| self.reads.record(now - sent));
                 self.unsure &= result.is_err();
                 self.just_answered = result.is_ok();
-                let error = result.as_ref().err().cloned();
+                if let Err(Unreadable::Later(level)) = result {
+                    self.hear_of_later(level);
+                }
+                let error = result.as_ref().err().map(Unreadable::to_string);
                 if let Some(error) =
                     error.as_ref().filter(|_| self.record.is_none() && error != self.read_error)
                 {
@@ -209,6 +229,9 @@ impl MapStore {
                 takeover.cause
             );
         }
+        if self.record.as_ref().is_some_and(|before| before.map.level < record.map.level) {
+            tracing::info!("the cluster is now at level {}", record.map.level);
+        }
         self.failures = None;
         self.adopt(Arc::new(record));
     }
@@ -228,7 +251,7 @@ async fn read(
     store: SharedStore,
     known: Option<Arc<Record>>,
     first: Arc<Record>,
-) -> Result<Option<Record>, String> {
+) -> Result<Option<Record>, Unreadable> {
     match store.guard(MAP_OBJECT).await {
         Ok(guard) if known.as_ref().is_some_and(|it| it.guard == (guard.epoch, guard.position)) => {
             return Ok(None);
@@ -239,18 +262,19 @@ async fn read(
             ensure_cluster_is_new(&store).await?;
             match store.create(MAP_OBJECT, FIRST_EPOCH, first.encode()).await {
                 Ok(()) | Err(StoreError::Exists) => {}
-                Err(error) => return Err(format!("cannot create the rank map: {error}")),
+                Err(error) => return Err(format!("cannot create the rank map: {error}").into()),
             }
         }
-        Err(error) => return Err(unreadable(error)),
+        Err(error) => return Err(unreadable(error).into()),
     }
     let copy_failed = |error| format!("cannot use `{}`: {error}", second_copy::OBJECT);
     let is_starting = known.is_none();
     let known = match known {
-        None => second_copy::load(&store).await.map_err(copy_failed)?.map(Arc::new),
-        known => known,
+        None => second_copy::load(&store).await.map(|copy| copy.map(Arc::new)),
+        known => Ok(known),
     };
     let mut stored = load(&store).await?;
+    let known = known.map_err(copy_failed)?;
     if let Some(newer) = known.as_ref().filter(|known| known.version > stored.version) {
         stored = put_back(&store, newer, stored.guard.0).await?;
     }
@@ -293,7 +317,7 @@ async fn ensure_cluster_is_new(store: &SharedStore) -> Result<(), String> {
     }
 }
 
-pub async fn load(store: &SharedStore) -> Result<Record, String> {
+pub async fn load(store: &SharedStore) -> Result<Record, Unreadable> {
     let (bytes, Guard { epoch, position }) = store.load(MAP_OBJECT).await.map_err(unreadable)?;
     Ok(Record { guard: (epoch, position), ..Record::decode(&bytes)? })
 }

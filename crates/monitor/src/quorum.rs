@@ -6,8 +6,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use rankfs_proto::{
-    Instant, Role,
+    Instant, Level, Role,
     control::{ClientWaits, Control, Fallback, MountsBuild, Rack, StoppedClient},
     machine::{Conn, Effect},
     mark,
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     MonitorConfig, Out,
     osds::{Report, Reporter},
-    record::Record,
+    record::{Record, Unreadable},
     send,
     watch::Sighting,
 };
@@ -35,6 +36,7 @@ pub struct View {
     pub rack: Option<Rack>,
     pub pid: u32,
     pub build: String,
+    pub level: Level,
     /// As its configuration lists them.
     pub monitors: Vec<String>,
     /// Those of them with which it is in touch.
@@ -67,17 +69,15 @@ struct Stamp {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Gossip {
+pub struct Gossip {
     from: usize,
     stamp: Stamp,
     echo: Option<Stamp>,
     ballot: Ballot,
     view: Arc<View>,
-    /// Only for a monitor that lacks it.
-    record: Option<Arc<Record>>,
+    /// Only for a monitor that lacks it. It is encoded as in the store.
+    record: Option<Bytes>,
 }
-
-pub struct Malformed;
 
 #[derive(Default)]
 struct Peer {
@@ -165,13 +165,12 @@ impl Quorum {
     }
 
     /// Returns the record that came with the message, if any.
-    pub fn hear(&mut self, conn: Conn, bytes: &[u8]) -> Result<Option<Arc<Record>>, Malformed> {
-        let mut gossip: Gossip = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
-        let record = gossip.record.take();
-        if gossip.from == self.index || record.as_ref().is_some_and(|record| !record.is_coherent()) {
-            return Err(Malformed);
-        }
-        let peer = self.peers.get_mut(gossip.from).ok_or(Malformed)?;
+    pub fn hear(&mut self, conn: Conn, bytes: &[u8]) -> Result<Option<Arc<Record>>, Unreadable> {
+        let malformed = || Unreadable::Other("malformed gossip".to_owned());
+        let mut gossip: Gossip = postcard::from_bytes(bytes).map_err(|_| malformed())?;
+        let record = gossip.record.take().map(|bytes| Record::decode(&bytes)).transpose()?.map(Arc::new);
+        let peer =
+            self.peers.get_mut(gossip.from).filter(|_| gossip.from != self.index).ok_or_else(malformed)?;
         match peer.heard.as_ref().map(|(_, last)| last.stamp) {
             Some(last) if last.incarnation == gossip.stamp.incarnation => {
                 if last.sent > gossip.stamp.sent {
@@ -251,7 +250,7 @@ impl Quorum {
 
     fn gossip(&mut self, now: Instant, index: usize, record: Option<&Arc<Record>>, out: &mut Out) {
         let behind = |gossip: &Gossip| gossip.ballot.record_version < self.ballot.record_version;
-        let record = record.filter(|_| self.fresh(now, index).is_some_and(behind)).cloned();
+        let record = record.filter(|_| self.fresh(now, index).is_some_and(behind)).map(|it| it.encode());
         let peer = &mut self.peers[index];
         let gossip = Gossip {
             from: self.index,

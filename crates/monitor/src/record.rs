@@ -8,15 +8,17 @@ use std::{
 use bytes::Bytes;
 use itertools::Itertools;
 use rankfs_proto::{
-    RankId,
+    Level, RankId,
     control::{
-        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, Rack, RankMap, RankMap4, RankSlot, Reached,
-        ServerId, Service, Takeover,
+        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, Rack, RankMap, RankMap4, RankMap8, RankSlot,
+        Reached, ServerId, Service, Takeover,
     },
     ids::{Generation, MAX_RANKS},
+    level::Misfit,
     token::ClusterKey,
 };
-use serde::{Deserialize, Serialize};
+use rankfs_store::StoreError;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
@@ -60,11 +62,33 @@ pub enum Handover {
     Ordered,
 }
 
+/// Why an object gives no record.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    /// It is sound, and nothing may be put in its place.
+    #[error("{}", Misfit::Outdated { own: Level::NEWEST, cluster: *.0 })]
+    Later(Level),
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<String> for Unreadable {
+    fn from(why: String) -> Unreadable {
+        Unreadable::Other(why)
+    }
+}
+
+impl From<Unreadable> for String {
+    fn from(why: Unreadable) -> String {
+        why.to_string()
+    }
+}
+
 impl Record {
-    pub fn first(ranks: u16, key: ClusterKey) -> Record {
+    pub fn first(ranks: u16, key: ClusterKey, level: Level) -> Record {
         let mut record = Record {
             key,
-            map: Arc::new(RankMap { balancer: true, ..RankMap::default() }),
+            map: Arc::new(RankMap { balancer: true, level, ..RankMap::default() }),
             ..Record::default()
         };
         record.add_ranks(usize::from(ranks.clamp(1, MAX_RANKS)));
@@ -161,8 +185,21 @@ impl Record {
         bytes.into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Record, String> {
-        let damaged = |how| format!("the object `{MAP_OBJECT}` is damaged ({how}): restore it from a copy");
+    /// For whoever replaces a copy that is damaged, which this gives as None.
+    pub fn decode_copy(bytes: &[u8]) -> Result<Option<Record>, StoreError> {
+        match Record::decode(bytes) {
+            Err(later @ Unreadable::Later(_)) => Err(StoreError::Unknown(later.to_string())),
+            other => Ok(other.ok()),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
+        if let Some(map) = RankMap::from_object(bytes).filter(|map| map.level > Level::NEWEST) {
+            return Err(Unreadable::Later(map.level));
+        }
+        let damaged = |how| {
+            Unreadable::Other(format!("the object `{MAP_OBJECT}` is damaged ({how}): restore it from a copy"))
+        };
         let (body, checksum) = bytes.split_last_chunk().ok_or_else(|| damaged("too short"))?;
         if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
             return Err(damaged("wrong checksum"));
@@ -170,23 +207,24 @@ impl Record {
         let header = body.strip_prefix(MAP_MAGIC).and_then(<[u8]>::split_first_chunk);
         let (format, fields) = header.ok_or_else(|| damaged("not a rank map"))?;
         let record = match u16::from_le_bytes(*format) {
-            4 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap4, ()>::upgraded),
-            5 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap, ()>::upgraded),
-            6..=MAP_FORMAT => postcard::from_bytes(fields).ok(),
+            4 => Record::<RankMap4, ()>::upgraded(fields, |()| BTreeMap::new()),
+            5 => Record::<RankMap8, ()>::upgraded(fields, |()| BTreeMap::new()),
+            6..=8 => Record::<RankMap8>::upgraded(fields, |racks| racks),
+            MAP_FORMAT => postcard::from_bytes(fields).ok(),
             format => {
                 return Err(format!(
                     "the rank map has format {format}, and this monitor reads only 4 to {MAP_FORMAT}: run the rankfs that wrote it"
-                ));
+                ).into());
             }
         };
         record.filter(Record::is_coherent).ok_or_else(|| damaged("malformed"))
     }
 }
 
-impl<Map: Into<RankMap>> Record<Map, ()> {
-    fn upgraded(self) -> Option<Record> {
-        let Record { version, guard, map, key, notes, follows, takeovers, reached, monitors, racks: () } =
-            self;
+impl<Map: Into<RankMap> + DeserializeOwned, Racks: DeserializeOwned> Record<Map, Racks> {
+    fn upgraded(fields: &[u8], upgrade: impl Fn(Racks) -> BTreeMap<ServerId, Rack>) -> Option<Record> {
+        let Self { version, guard, map, key, notes, follows, takeovers, reached, monitors, racks } =
+            postcard::from_bytes(fields).ok()?;
         let map = Arc::new(Arc::into_inner(map)?.into());
         Some(Record {
             version,
@@ -198,7 +236,7 @@ impl<Map: Into<RankMap>> Record<Map, ()> {
             takeovers,
             reached,
             monitors,
-            racks: BTreeMap::new(),
+            racks: upgrade(racks),
         })
     }
 }
@@ -209,19 +247,20 @@ mod tests {
 
     #[test]
     fn any_flipped_or_missing_byte_is_noticed() {
-        let bytes = Record::first(3, ClusterKey([7; 32])).encode();
-        assert_eq!(Record::decode(&bytes), Ok(Record::first(3, ClusterKey([7; 32]))));
+        let bytes = Record::first(3, ClusterKey([7; 32]), Level::NEWEST).encode();
+        assert_eq!(Record::decode(&bytes), Ok(Record::first(3, ClusterKey([7; 32]), Level::NEWEST)));
         for at in 0..bytes.len() {
             let mut flipped = bytes.to_vec();
             flipped[at] ^= 1;
-            assert!(Record::decode(&flipped).unwrap_err().contains("damaged"));
-            assert!(Record::decode(&bytes[..at]).unwrap_err().contains("damaged"));
+            assert!(Record::decode(&flipped).unwrap_err().to_string().contains("damaged"));
+            assert!(Record::decode(&bytes[..at]).unwrap_err().to_string().contains("damaged"));
         }
     }
 
     #[test]
     fn a_server_finds_the_map_in_a_record() {
-        let record = Record { version: 300, guard: (5, 700), ..Record::first(3, ClusterKey([7; 32])) };
+        let record =
+            Record { version: 300, guard: (5, 700), ..Record::first(3, ClusterKey([7; 32]), Level::NEWEST) };
         let bytes = record.encode();
         assert_eq!(RankMap::from_object(&bytes).as_ref(), Some(&*record.map));
         assert_eq!(RankMap::from_object(&bytes[..bytes.len() - 1]), None);
@@ -231,7 +270,7 @@ mod tests {
     fn witnesses_are_on_other_hosts_first_and_among_those_the_ranks_standby_is_first() {
         let server =
             |address: &str| ServerId { name: address.into(), incarnation: 1, address: address.into() };
-        let mut record = Record::first(2, ClusterKey::default());
+        let mut record = Record::first(2, ClusterKey::default(), Level::NEWEST);
         let ranks = &mut Arc::make_mut(&mut record.map).ranks;
         (ranks[0].holder, ranks[1].holder) = (Some(server("a:1")), Some(server("b:1")));
         assert_eq!(record.orders_for(&server("a:1")).witnesses, ["b:1"]);
@@ -250,26 +289,38 @@ mod tests {
             |record| Arc::make_mut(&mut record.map).ranks[0].epoch = u64::MAX,
         ];
         for harm in harms {
-            let mut record = Record::first(1, ClusterKey::default());
+            let mut record = Record::first(1, ClusterKey::default(), Level::NEWEST);
             harm(&mut record);
-            assert!(Record::decode(&record.encode()).unwrap_err().contains("malformed"));
+            assert!(Record::decode(&record.encode()).unwrap_err().to_string().contains("malformed"));
         }
     }
 
     #[test]
-    fn a_record_from_before_racks_is_read() {
-        let record = Record { monitors: 3, ..Record::first(3, ClusterKey([7; 32])) };
-        let mut bytes =
-            postcard::to_extend(&record, [MAP_MAGIC.as_slice(), &5u16.to_le_bytes()].concat()).unwrap();
-        assert_eq!(bytes.pop(), Some(0), "the number of racks comes last");
+    fn a_record_from_before_racks_and_levels_is_read() {
+        let record = Record { monitors: 3, ..Record::first(3, ClusterKey([7; 32]), Level::NONE) };
+        let Record { version, guard, map, key, notes, follows, takeovers, reached, monitors, .. } = &record;
+        let header = [MAP_MAGIC.as_slice(), &5u16.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(&(version, guard, map), header).unwrap();
+        assert_eq!(bytes.pop(), Some(0), "the level comes last in the map");
+        bytes = postcard::to_extend(&(key, notes, follows, takeovers, reached, monitors), bytes).unwrap();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         assert_eq!(Record::decode(&bytes), Ok(record));
+    }
+
+    #[test]
+    fn a_record_of_a_later_level_is_neither_read_nor_taken_for_damaged() {
+        let later = Level(Level::NEWEST.0 + 1);
+        let bytes = Record::first(3, ClusterKey::default(), later).encode();
+        assert_eq!(Record::decode(&bytes), Err(Unreadable::Later(later)));
+        assert!(Record::decode_copy(&bytes).is_err());
     }
 
     #[test]
     fn a_later_format_is_refused_by_name() {
         let mut bytes = [MAP_MAGIC.as_slice(), &(MAP_FORMAT + 1).to_le_bytes()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        assert!(Record::decode(&bytes).unwrap_err().contains(&format!("format {},", MAP_FORMAT + 1)));
+        assert!(
+            Record::decode(&bytes).unwrap_err().to_string().contains(&format!("format {},", MAP_FORMAT + 1))
+        );
     }
 }

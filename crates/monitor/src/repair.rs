@@ -19,7 +19,7 @@ pub async fn best_record(store: &SharedStore) -> Result<Option<Record>, StoreErr
     for name in sequels.iter().map(String::as_str).chain([second_copy::OBJECT, MAP_OBJECT]) {
         match store.load(name).await {
             Err(StoreError::Missing | StoreError::Damaged(_)) => {}
-            loaded => copies.extend(Record::decode(&loaded?.0)),
+            loaded => copies.extend(Record::decode_copy(&loaded?.0)?),
         }
     }
     Ok(copies.into_iter().max_by_key(|record| record.version))
@@ -28,7 +28,7 @@ pub async fn best_record(store: &SharedStore) -> Result<Option<Record>, StoreErr
 /// Has both copies hold this record, or a later one.
 pub async fn put_back(store: &SharedStore, record: &Record) -> Result<(), StoreError> {
     match store.load(MAP_OBJECT).await {
-        Ok((bytes, _)) if Record::decode(&bytes).is_ok_and(|it| it.version >= record.version) => {}
+        Ok((bytes, _)) if Record::decode_copy(&bytes)?.is_some_and(|it| it.version >= record.version) => {}
         Ok((_, guard)) => store.swap(MAP_OBJECT, guard, record.encode()).await?,
         Err(StoreError::Missing | StoreError::Damaged(_)) => {
             store.delete(MAP_OBJECT).await?;

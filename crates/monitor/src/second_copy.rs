@@ -1,6 +1,6 @@
 //! A second copy of the record, for monitors that have all just started and so cannot tell that the first has gone back.
 //!
-//! Holders and epochs can be decided afresh, but ranks and revocations cannot. No monitor takes up a change of those
+//! Holders and epochs can be decided afresh, but ranks, revocations and the level cannot. No monitor takes up a change of those
 //! until this copy has it. Takeovers leave it alone.
 //!
 //! Both copies may go back together. So each such change also leaves its record in a new object, a *sequel*, which is
@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::{control::Service, token::ClusterKey};
+use rankfs_proto::{Level, control::Service, token::ClusterKey};
 use rankfs_store::{Guard, SharedStore, StoreError};
 
 use crate::{map_store::FIRST_EPOCH, record::Record};
@@ -56,7 +56,7 @@ pub async fn delete_all(store: &SharedStore) -> Result<(), StoreError> {
 
 async fn find(store: &SharedStore, name: &str) -> Result<Option<(Option<Record>, Guard)>, StoreError> {
     match store.load(name).await {
-        Ok((bytes, guard)) => Ok(Some((Record::decode(&bytes).ok(), guard))),
+        Ok((bytes, guard)) => Ok(Some((Record::decode_copy(&bytes)?, guard))),
         Err(StoreError::Missing) => Ok(None),
         Err(StoreError::Damaged(_)) => store.delete(name).await.map(|()| None),
         Err(error) => Err(error),
@@ -84,13 +84,14 @@ async fn raise(store: &SharedStore, name: &str, stored: &Record) -> Result<(), S
 }
 
 /// What cannot be decided afresh.
-fn lasting_part(record: &Record) -> (ClusterKey, Vec<Service>, &BTreeSet<String>) {
-    (record.key, record.map.ranks.iter().map(|slot| slot.service).collect(), &record.map.revoked)
+fn lasting_part(record: &Record) -> (ClusterKey, Level, Vec<Service>, &BTreeSet<String>) {
+    let Record { key, map, .. } = record;
+    (*key, map.level, map.ranks.iter().map(|slot| slot.service).collect(), &map.revoked)
 }
 
 /// If two records ever share a name, a sequel is still one that was stored later.
 fn sequel_of(record: &Record) -> String {
-    let (_, services, revoked) = lasting_part(record);
+    let (_, _, services, revoked) = lasting_part(record);
     let bytes = postcard::to_extend(&(services, revoked), Vec::new()).expect("a record always encodes");
     format!("{SEQUELS}{:08x}", crc32c::crc32c(&bytes))
 }

@@ -11,13 +11,7 @@ impl Monitor {
     pub fn status(&self, now: Instant) -> ClusterStatus {
         let view = self.view(now);
         let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
-        let views: Vec<_> = (0..self.config.monitors.len())
-            .map(
-                |index| {
-                    if index == self.config.index { Some(&view) } else { self.quorum.view_of(now, index) }
-                },
-            )
-            .collect();
+        let views: Vec<_> = self.views(now, &view).collect();
         let monitors = (0..views.len()).map(|index| self.monitor_info(now, index, &views, &survey));
         // A client that waits tells every monitor that it reaches, so their counts overlap.
         let waiting = self.quorum.views(now, &view).filter_map(|view| view.waiting.clone());
@@ -45,6 +39,7 @@ impl Monitor {
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
         ClusterStatus {
             map_version: record.map.version,
+            level: Some(record.map.level),
             ranks: (0..).take(record.notes.len()).map(|rank| rank_info(rank, record, &survey)).collect(),
             standbys: idle.filter_map(|beacon| standby_info(beacon, &survey)).collect(),
             takeovers: record.takeovers.iter().cloned().collect(),
@@ -79,6 +74,7 @@ impl Monitor {
             leader: self.quorum.leader(now) == Some(index),
             pid: view.map(|view| view.pid),
             build: view.map(|view| view.build.clone()),
+            level: view.map(|view| view.level),
             address: self.config.monitors[index].clone(),
             subscribers: view.map_or(0, |view| view.subscribers),
             trouble: view.and_then(|view| view.trouble.clone().or_else(|| self.short_list())),
@@ -129,6 +125,7 @@ fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
         limps: holder.is_some_and(|holder| survey.limps(holder)),
         pid: last_word.map(|beacon| beacon.pid),
         build: last_word.map(|beacon| beacon.build.clone()),
+        level: last_word.map(|beacon| beacon.level),
         address: holder.map(|holder| holder.address.clone()),
         service: slot.service,
         status,
@@ -150,6 +147,7 @@ fn standby_info(beacon: &Beacon, survey: &Survey) -> Option<StandbyInfo> {
         limps: survey.limps(&beacon.server),
         pid: beacon.pid,
         build: beacon.build.clone(),
+        level: beacon.level,
         address: beacon.server.address.clone(),
         following,
         warm,

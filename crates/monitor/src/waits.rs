@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, ClientWaits, Fallback, MAX_STOPPED_NAMED, MountsBuild, StoppedClient},
+    control::{ClientWait, ClientWaits, Fallback, MAX_STOPPED_NAMED, StoppedClient},
     machine::Conn,
 };
 
@@ -19,7 +19,6 @@ type Source = (Conn, Option<String>);
 pub struct Waits {
     reports: BTreeMap<Source, (Instant, ClientWait)>,
     fallbacks: BTreeMap<Conn, Fallback>,
-    mounts_by_build: BTreeMap<String, BTreeMap<Conn, String>>,
 }
 
 impl Waits {
@@ -43,21 +42,7 @@ impl Waits {
         self.fallbacks.values().take(MAX_STOPPED_NAMED).cloned().collect()
     }
 
-    pub fn hear_of_mount(&mut self, conn: Conn, mount: MountsBuild) {
-        let MountsBuild { build, client } = mount.printable();
-        if self.mounts_by_build.len() < MAX_STOPPED_NAMED || self.mounts_by_build.contains_key(&build) {
-            self.mounts_by_build.entry(build).or_default().insert(conn, client);
-        }
-    }
-
-    pub fn mounts(&self) -> Vec<MountsBuild> {
-        let firsts =
-            self.mounts_by_build.iter().filter_map(|(build, all)| Some((build, all.values().next()?)));
-        firsts.map(|(build, client)| MountsBuild { build: build.clone(), client: client.clone() }).collect()
-    }
-
     pub fn forget(&mut self, conn: Conn) {
-        self.mounts_by_build.retain(|_, all| all.remove(&conn).is_none() || !all.is_empty());
         self.fallbacks.remove(&conn);
         self.reports.remove(&(conn, None));
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Core, Errno, Kind,
+    Core, Errno, Kind, Level,
     acl::Who,
     attr::STICKY,
     powers::{DAC_OVERRIDE, DAC_READ_SEARCH, FOWNER, FSETID, OVER_FILES},
@@ -64,6 +64,9 @@ pub struct Identity {
     /// Where the connection comes from, unless that is loopback. It is no part of the certificate.
     #[serde(skip)]
     pub host: Option<IpAddr>,
+    /// The newest that both ends of the connection know. Nor is this a part of the certificate.
+    #[serde(skip)]
+    pub level: Level,
 }
 
 /// One credential on one machine. A client can pose as many clients, but not as many nodes.
@@ -72,7 +75,8 @@ pub struct Node(u64);
 
 impl Identity {
     pub fn unrestricted(role: Role, name: &str) -> Identity {
-        Identity { role, name: name.to_owned(), path: None, read_only: false, root_squash: false, host: None }
+        let (name, level) = (name.to_owned(), Level::NEWEST);
+        Identity { role, name, path: None, read_only: false, root_squash: false, host: None, level }
     }
 
     pub fn node(&self) -> Node {

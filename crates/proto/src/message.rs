@@ -4,15 +4,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Level,
     control::Control,
     session::{ToClient, ToRank},
     witness::{FromWitness, ToWitness},
 };
 
-/// Exchanged when a connection opens. Fields are positional, so any change to a message raises it.
-pub const WIRE_VERSION: u16 = 10;
+/// The releases before the first [level](crate::level) had wire versions up to this, and each spoke only its own.
+pub const WIRE_BEFORE_LEVELS: u16 = 10;
+/// Exchanged when a connection opens, so that a release which is too far off can say why it will not talk.
+pub const WIRE_VERSION: u16 = WIRE_BEFORE_LEVELS + Level::NEWEST.0;
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
+/// Fields are positional, so a message grows only by a last variant, which waits for its level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     ToRank(ToRank),

@@ -6,13 +6,14 @@ mod commands;
 mod threads;
 mod web;
 
-use std::io::Write;
+use std::{io::Write, sync::LazyLock};
 
 use crate::commands::Cli;
 use rankfs_admin::{log::Log, output::OutputClosed, runtime::exit};
+use rankfs_proto::level::RELEASE;
 
 /// What `--version` prints, and `status` shows of each daemon.
-const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("RANKFS_COMMIT"), ")");
+static BUILD: LazyLock<String> = LazyLock::new(|| format!("{RELEASE} ({})", env!("RANKFS_COMMIT")));
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, num::NonZeroU16, path::PathBuf};
 use anyhow::{Context, Result};
 use rankfs_database::{FORMAT_VERSION, READABLE_FORMATS, inspect::RankImage};
 use rankfs_proto::{
-    control::{RankMap, RankMap4},
+    Level,
+    control::{RankMap, RankMap4, RankMap8},
     snapshot::Snapshot,
 };
 use rankfs_store::Places;
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One of these begins the file, and is followed by the version of the objects' format.
-const MAGIC: &[u8] = b"rankfs backup 4\n";
+const MAGIC: &[u8] = b"rankfs backup 5\n";
+const MAGIC_4: &[u8] = b"rankfs backup 4\n";
 const MAGIC_3: &[u8] = b"rankfs backup 3\n";
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +42,12 @@ impl From<Index3> for Index {
     }
 }
 
+impl From<Index<RankMap8>> for Index {
+    fn from(Index { cluster, folder, pools, snapshot, map, ranks, objects, keep }: Index<RankMap8>) -> Index {
+        Index { cluster, folder, pools, snapshot, map: map.into(), ranks, objects, keep }
+    }
+}
+
 impl Index {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let mut bytes = postcard::to_extend(self, [MAGIC, &[FORMAT_VERSION]].concat())?;
@@ -53,9 +61,14 @@ impl Index {
         let index = match body.split_at_checked(MAGIC.len()) {
             Some((_, [format, ..])) if !READABLE_FORMATS.contains(format) => None,
             Some((MAGIC, [_, fields @ ..])) => postcard::from_bytes(fields).ok(),
+            Some((MAGIC_4, [_, fields @ ..])) => {
+                postcard::from_bytes::<Index<RankMap8>>(fields).ok().map(Index::from)
+            }
             Some((MAGIC_3, [_, fields @ ..])) => postcard::from_bytes::<Index3>(fields).ok().map(Index::from),
             _ => None,
         };
-        index.context("it was made by another version of rankfs")
+        index
+            .filter(|index: &Index| index.map.level <= Level::NEWEST)
+            .context("it was made by another version of rankfs")
     }
 }

@@ -97,7 +97,11 @@ pub fn restore(
     ensure_stopped(&config, &store)?;
     let _held = pools.hold_deletions()?;
     // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
-    let revoked = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
+    let present_map = block_on(stored_map(&store)).ok();
+    // A restore neither finishes an upgrade nor undoes one, unless this program cannot read the present map.
+    index.map.level =
+        present_map.as_ref().map_or(rankfs_proto::Level::NEWEST, |map| map.level.max(index.map.level));
+    let revoked = present_map.into_iter().flat_map(|map| map.revoked.clone());
     index.map.revoked = block_on(revocations::remember(&data, revoked.chain(index.map.revoked.clone())))?;
     block_on(claims::make(&data, generation, pools.places()))?;
 

@@ -259,6 +259,7 @@ mod tests {
             limps: false,
             pid: None,
             build: None,
+            level: None,
             address: None,
             service: Service::Serving,
             status: Some(status),

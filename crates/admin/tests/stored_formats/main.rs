@@ -16,7 +16,7 @@ use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
 use rankfs_proto::{
     Entry, Ino, Name, TxnId,
-    control::{RankMap, RankMap4},
+    control::{RankMap4, RankMap8},
 };
 use rankfs_rank::{Deposited, DepositsDocument, Edit, Ledger};
 
@@ -25,10 +25,12 @@ use self::layout::Layouts;
 fn present_layouts() -> BTreeSet<String> {
     let mut layouts = Layouts::new();
     layouts.add::<Record<RankMap4, ()>>("rank map 4");
-    layouts.add::<Record<RankMap, ()>>("rank map 5");
-    layouts.add::<Record>("rank map 6");
+    layouts.add::<Record<RankMap8, ()>>("rank map 5");
+    layouts.add::<Record<RankMap8>>("rank map 6");
+    layouts.add::<Record>("rank map 9");
     layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
-    layouts.add::<BackupIndex>("backup index 4");
+    layouts.add::<BackupIndex<RankMap8>>("backup index 4");
+    layouts.add::<BackupIndex>("backup index 5");
     layouts.add::<FrameLabel>("journal frame");
     layouts.add::<Edit>("journal record");
     layouts.add::<Ledger>("ledger");

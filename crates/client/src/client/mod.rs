@@ -197,7 +197,8 @@ impl Connector {
                 return Err(driver.last_refusal().map_or_else(|| ConnectError::NoMonitor(cluster.monitors.clone()), refused));
             }
         }
-        Ok(Client(Arc::new(Inner {
+        let is_listed = sibling.is_none() && !cluster.options.is_command;
+        let client = Client(Arc::new(Inner {
             driver,
             cluster,
             snapshot,
@@ -206,7 +207,11 @@ impl Connector {
             room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
             is_synchronous: AtomicBool::new(false),
             last_statfs: <_>::default(),
-        })))
+        }));
+        if is_listed {
+            client.report_release();
+        }
+        Ok(client)
     }
 }
 
@@ -227,6 +232,9 @@ async fn refusal(driver: &Driver<Shell>, credential: &Credential) -> ConnectErro
         let is_final = |(_, reason): &_| *reason != Refusal::Outdated || credential.has_ended();
         if let Some(refusal) = driver.last_refusal().filter(is_final) {
             return refused(refusal);
+        }
+        if let Some(misfit) = driver.read(|shell, _| shell.machine.misfit()) {
+            return ConnectError::Misfit(misfit);
         }
         if driver.read(|shell, _| shell.machine.is_revoked()) && !credential.has_ended() {
             return ConnectError::Revoked;

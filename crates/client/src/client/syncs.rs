@@ -40,6 +40,12 @@ impl Client {
         self.introduce(Control::Mounted(MountsBuild { client: super::label(), build }));
     }
 
+    /// For `rankfs upgrade`.
+    pub(super) fn report_release(&self) {
+        let build = rankfs_proto::level::RELEASE.to_owned();
+        self.introduce(Control::Running(MountsBuild { client: super::label(), build }));
+    }
+
     fn introduce(&self, news: Control) {
         self.0.driver.with(|shell, _, out| shell.machine.introduce(news, out));
     }

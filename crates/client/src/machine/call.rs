@@ -50,6 +50,8 @@ pub struct Config {
     /// The client can be killed along with the jobs that it serves, and then keeps none until its changes have expired.
     /// That is so for a program of the library, and for a mount.
     pub dies_with_its_callers: bool,
+    /// Of its release.
+    pub level: rankfs_proto::Level,
 }
 
 impl Config {
@@ -68,6 +70,7 @@ impl Config {
             job: None,
             is_command: false,
             dies_with_its_callers: false,
+            level: rankfs_proto::Level::NEWEST,
         }
     }
 }

@@ -89,6 +89,7 @@ pub use meter::{Pause, Payer};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
+    level::Misfit,
     machine::{Conn, Effect, Event, Machine},
     ops::{Change, ProgramUse},
     session::{RequestId, ToClient},
@@ -164,6 +165,7 @@ pub struct ClientMachine {
     life: Life,
     /// Why every call fails, for good: the credential has been revoked, or the file system restored.
     shut_out: Option<Error>,
+    misfit: Option<Misfit>,
     stop: Option<Stop>,
     unmapped: Vec<Unmapped>,
 }
@@ -199,6 +201,7 @@ impl ClientMachine {
             goodbyes: Goodbyes::default(),
             life: Life::Open,
             shut_out: None,
+            misfit: None,
             stop: None,
             unmapped: Vec::new(),
         }
@@ -375,8 +378,13 @@ impl ClientMachine {
         self.shut_out.as_ref()
     }
 
+    /// Why it never began, if its release is newer than the cluster's level.
+    pub fn misfit(&self) -> Option<Misfit> {
+        self.misfit
+    }
+
     pub fn is_revoked(&self) -> bool {
-        matches!(self.shut_out, Some(Error::Refused(_)))
+        matches!(self.shut_out, Some(Error::Refused(_))) && self.misfit.is_none()
     }
 
     /// The newest map seen. It has no ranks until a monitor has answered.
@@ -460,6 +468,13 @@ impl ClientMachine {
         if self.routes.map.generation().is_some_and(|ours| Some(ours) != map.generation()) {
             tracing::error!("{}", Error::Restored);
             return self.shut_out(Error::Restored);
+        }
+        // The level never falls, so a later map that says so is from a monitor that lags.
+        if self.routes.map.ranks.is_empty()
+            && let Err(misfit) = self.env.config.level.check_client(map.level, self.env.config.is_command)
+        {
+            self.misfit = Some(misfit);
+            return self.shut_out(Error::Refused(misfit.to_string()));
         }
         self.monitors.follow(&map, &mut self.env);
         self.routes.map = map;

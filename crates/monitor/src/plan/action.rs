@@ -1,7 +1,7 @@
 //! What an administrator's actions do to the record. One that is refused changes nothing.
 
 use rankfs_proto::{
-    Epoch, RankId,
+    Epoch, Level, RankId,
     control::{Action, Cause, RankSlot, Service},
     ids::MAX_RANKS,
 };
@@ -14,7 +14,8 @@ const MAX_REVOKED_BYTES: usize = 2 << 20;
 const MAX_CREDENTIAL_NAME: usize = 255;
 
 impl Draft<'_> {
-    pub fn act(&mut self, action: &Action) -> Result<(), String> {
+    /// `monitors` has the level of each one's release, if that is heard.
+    pub fn act(&mut self, action: &Action, monitors: &[Option<Level>]) -> Result<(), String> {
         match *action {
             Action::Grow { serving } => self.grow(serving),
             Action::Drain { rank, heir } => self.drain(rank, heir),
@@ -26,6 +27,7 @@ impl Draft<'_> {
                 self.map_mut().balancer = on;
                 Ok(())
             }
+            Action::Raise(level) => self.raise(level, monitors),
         }
     }
 

@@ -4,6 +4,7 @@
 mod action;
 mod follow;
 mod handover;
+mod level;
 mod paths;
 mod reached;
 mod service;
@@ -119,6 +120,7 @@ impl<'a> Draft<'a> {
         self.survey.all_living().filter(|beacon| {
             matches!(beacon.standing.duty, Duty::Standby { .. })
                 && self.record.map.held_by(&beacon.server).is_none()
+                && self.knows_the_level(beacon)
         })
     }
 

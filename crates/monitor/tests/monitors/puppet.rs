@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rankfs_proto::{
-    Instant,
+    Instant, Level,
     control::{
         BEACON_EVERY, Beacon, Duty, Orders, Phase, Rack, RankCounters, RankStatus, Reach, Release, ServerId,
         Standing,
@@ -13,6 +13,7 @@ use rankfs_proto::{
 pub struct Puppet {
     pub id: ServerId,
     pub rack: Option<Rack>,
+    pub level: Level,
     /// What it says that it has read, while it follows or replays.
     pub replayed: Range<u64>,
     /// How long it says that its replay has taken.
@@ -47,6 +48,7 @@ impl Puppet {
         Puppet {
             id,
             rack: None,
+            level: Level::NEWEST,
             replayed: 0..0,
             replay_micros: 7,
             stood_still: Duration::ZERO,
@@ -113,6 +115,7 @@ impl Puppet {
             rack: self.rack.clone(),
             replayed: (!is_active).then(|| self.replayed.clone()),
             build: String::new(),
+            level: self.level,
             pid: 1,
             serial: self.serial,
             stood_still: self.stood_still,

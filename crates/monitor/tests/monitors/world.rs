@@ -10,7 +10,7 @@ use std::{
 use futures::executor::block_on;
 use rankfs_monitor::{Done, Monitor, MonitorConfig};
 use rankfs_proto::{
-    Epoch, Identity, Instant, Message, Now, RankId, Role,
+    Epoch, Identity, Instant, Level, Message, Now, RankId, Role,
     control::{Action, AdminRequest, AdminResponse, Cause, ClusterStatus, Control, ServerId},
     machine::{Conn, Effect, Event, Job, Machine},
     message::MAX_MESSAGE_BYTES,
@@ -52,6 +52,8 @@ pub struct World {
     /// What visitors were sent, and when. None is a close.
     pub inbox: Vec<(Instant, Conn, Option<Control>)>,
     pub now: Instant,
+    /// Of the daemons that are started from now on.
+    pub release: Level,
     /// The most messages that a monitor has sent in one call.
     pub largest_burst: usize,
     ranks: u16,
@@ -107,6 +109,8 @@ impl World {
             credential: format!("monitor{index}"),
             pid: 1,
             build: String::new(),
+            level: self.release,
+            initial_level: self.release,
             incarnation: self.number(),
         };
         let machine = Monitor::new(config, Arc::new(self.store.clone()));
@@ -117,6 +121,7 @@ impl World {
         let address = format!("host{}:{index}", index % self.hosts.unwrap_or(2));
         let id = ServerId { name: format!("s{index}"), incarnation: self.number(), address };
         self.servers.insert(index, Puppet::new(id));
+        self.server(index).level = self.release;
     }
 
     /// Returns the jobs that the node had not finished.

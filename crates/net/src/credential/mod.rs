@@ -28,7 +28,7 @@ use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
 pub use self::authority::{Authority, Issued};
 use self::calendar::Calendar;
-use crate::ClusterConfig;
+use crate::{ClusterConfig, transport::handshake};
 
 /// Every certificate has this host name. Nodes are told apart by role, not by address.
 pub(crate) const HOST_NAME: &str = "rankfs";
@@ -138,12 +138,14 @@ impl Credential {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         dialing.resumption = Resumption::disabled();
+        dialing.alpn_protocols = handshake::protocols();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(calendar))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
+        accepting.alpn_protocols = handshake::protocols();
         accepting.send_tls13_tickets = 0;
         accepting.session_storage = Arc::new(NoServerSessionStorage {});
 

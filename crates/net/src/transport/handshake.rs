@@ -1,9 +1,12 @@
 //! Opening a connection. Each end puts a preamble in front of its first TLS flight, so checking the
-//! version costs no round trip.
+//! version costs no round trip. Nothing authenticates the preamble, so the ends agree on their [`Level`] inside TLS, by ALPN.
 
 use std::{io, time::Duration};
 
-use rankfs_proto::{Identity, Role, message::WIRE_VERSION};
+use rankfs_proto::{
+    Identity, Level, Role,
+    message::{WIRE_BEFORE_LEVELS, WIRE_VERSION},
+};
 use rustls::{ClientConnection, Connection, ServerConnection, pki_types::UnixTime};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -31,6 +34,19 @@ pub struct Secured {
     pub peer: Identity,
     /// Of the peer's certificate.
     pub end: Option<UnixTime>,
+}
+
+/// What both ends offer, the newest first.
+pub fn protocols() -> Vec<Vec<u8>> {
+    levels().map(protocol).collect()
+}
+
+fn levels() -> impl Iterator<Item = Level> {
+    (Level::NEWEST.previous().0..=Level::NEWEST.0).rev().map(Level)
+}
+
+fn protocol(level: Level) -> Vec<u8> {
+    format!("rankfs/{level}").into_bytes()
 }
 
 pub fn is_daemon(role: Role) -> bool {
@@ -94,7 +110,7 @@ async fn read_preamble(socket: &mut TcpStream) -> io::Result<bool> {
     let [magic @ .., low, high, daemon] = bytes;
     match u16::from_le_bytes([low, high]) {
         _ if magic != *MAGIC => Err(Refusal::NotRankfs.into()),
-        WIRE_VERSION => Ok(daemon != 0),
+        near if near > WIRE_BEFORE_LEVELS && near.abs_diff(WIRE_VERSION) <= 1 => Ok(daemon != 0),
         other => Err(Refusal::Version(other).into()),
     }
 }
@@ -125,7 +141,9 @@ async fn secure(
         }
     }
     let certificate = tls.peer_certificates().and_then(<[_]>::first).ok_or(Refusal::Stranger)?;
-    let peer = identity_in(certificate).ok_or(Refusal::Stranger)?;
+    let level = levels().find(|&level| tls.alpn_protocol() == Some(&protocol(level)));
+    let level = level.ok_or(Refusal::NotRankfs)?;
+    let peer = Identity { level, ..identity_in(certificate).ok_or(Refusal::Stranger)? };
     if cluster_in(certificate).as_ref() != Some(&credential.cluster) {
         return Err(Refusal::OtherCluster.into());
     }

@@ -9,8 +9,8 @@ pub mod wire;
 use std::io;
 
 use rankfs_proto::{
-    Role,
-    message::{MAX_MESSAGE_BYTES, WIRE_VERSION},
+    Level, Role,
+    message::{MAX_MESSAGE_BYTES, WIRE_BEFORE_LEVELS},
 };
 
 /// Why two ends will not talk. Unlike a broken connection, it takes a person to mend.
@@ -18,7 +18,7 @@ use rankfs_proto::{
 pub enum Refusal {
     #[error("it does not speak the rankfs protocol: check the address")]
     NotRankfs,
-    #[error("it speaks wire version {0} and this program speaks {WIRE_VERSION}: upgrade the older one")]
+    #[error("{}", too_far(*.0))]
     Version(u16),
     #[error("its certificate is not from this cluster's authority: check the cluster folder")]
     Stranger,
@@ -42,6 +42,20 @@ pub enum Refusal {
     Oversized(usize),
     #[error("a message is malformed")]
     Malformed,
+}
+
+fn too_far(wire_version: u16) -> String {
+    let (own, its) = (Level::NEWEST, Level(wire_version.saturating_sub(WIRE_BEFORE_LEVELS)));
+    let apart =
+        format!("its release has level {its} and this program has level {own}, which are too far apart");
+    match its {
+        Level::NONE => {
+            "its release is older than 0.2.0, and works with no later one: stop it, and install this one"
+                .to_owned()
+        }
+        _ if its < own => format!("{apart}: upgrade it, a release at a time"),
+        _ => format!("{apart}: install the release that the cluster runs on this machine"),
+    }
 }
 
 impl From<rustls::Error> for Refusal {

@@ -10,8 +10,8 @@ use std::{
 
 use rankfs_net::{Credential, Refusal, frame};
 use rankfs_proto::{
-    Identity, Message, Role,
-    message::{MAX_MESSAGE_BYTES, WIRE_VERSION},
+    Identity, Level, Message, Role,
+    message::{MAX_MESSAGE_BYTES, WIRE_BEFORE_LEVELS, WIRE_VERSION},
     session::ToClient,
 };
 use rustls::{
@@ -32,8 +32,16 @@ fn preamble(version: u16) -> Vec<u8> {
 }
 
 /// A proper client's connection, on which a test can write anything.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
 fn raw_connection(cluster: &Cluster, address: &str) -> StreamOwned<ClientConnection, TcpStream> {
+    raw_connection_of(Level::NEWEST, cluster, address)
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+fn raw_connection_of(
+    level: Level,
+    cluster: &Cluster,
+    address: &str,
+) -> StreamOwned<ClientConnection, TcpStream> {
     let [authority, own] =
         ["authority", "client"].map(|name| cluster.dir.path().join(format!("credentials/{name}.pem")));
     let mut roots = RootCertStore::empty();
@@ -42,9 +50,11 @@ fn raw_connection(cluster: &Cluster, address: &str) -> StreamOwned<ClientConnect
         (CertificateDer::from_pem_file(&own).unwrap(), PrivateKeyDer::from_pem_file(&own).unwrap());
     let config =
         ClientConfig::builder().with_root_certificates(roots).with_client_auth_cert(vec![certificate], key);
-    let mut tls = ClientConnection::new(Arc::new(config.unwrap()), "rankfs".try_into().unwrap()).unwrap();
+    let mut config = config.unwrap();
+    config.alpn_protocols = [level, level.previous()].map(|it| format!("rankfs/{it}").into()).into();
+    let mut tls = ClientConnection::new(Arc::new(config), "rankfs".try_into().unwrap()).unwrap();
     let mut socket = TcpStream::connect(address).unwrap();
-    socket.write_all(&preamble(WIRE_VERSION)).unwrap();
+    socket.write_all(&preamble(WIRE_BEFORE_LEVELS + level.0)).unwrap();
     tls.write_tls(&mut socket).unwrap();
     std::io::Read::read_exact(&mut socket, &mut preamble(0)).unwrap();
     tls.complete_io(&mut socket).unwrap();
@@ -129,23 +139,44 @@ async fn a_client_cannot_pose_as_a_server() {
 }
 
 #[tokio::test]
-async fn each_end_learns_of_the_others_version() {
+async fn each_end_learns_of_a_release_that_is_too_far_from_its_own() {
+    for (version, advice) in [(WIRE_VERSION + 2, "install the release that"), (WIRE_BEFORE_LEVELS, "stop it")]
+    {
+        assert!(refusal_of_version(version).await.to_string().contains(advice));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn releases_that_are_one_level_apart_agree_on_the_older() {
+    let cluster = Cluster::new();
+    let (mut server, _client) = cluster.server_and_client();
+    for level in [Level::NEWEST.previous(), Level(Level::NEWEST.0 + 1)] {
+        let open = raw_connection_of(level, &cluster, &server.address);
+        let agreed = level.min(Level::NEWEST);
+        assert!(matches!(server.next().await, Seen::Accepted(_, peer) if peer.level == agreed));
+        drop(open);
+        assert!(matches!(server.next().await, Seen::Closed(_)));
+    }
+}
+
+async fn refusal_of_version(version: u16) -> Refusal {
     let (server, mut client) = Cluster::new().server_and_client();
-    let mut newer = tokio::net::TcpStream::connect(&server.address).await.unwrap();
-    newer.write_all(&preamble(WIRE_VERSION + 1)).await.unwrap();
+    let mut other = tokio::net::TcpStream::connect(&server.address).await.unwrap();
+    other.write_all(&preamble(version)).await.unwrap();
     let mut answer = Vec::new();
-    newer.read_to_end(&mut answer).await.unwrap();
+    other.read_to_end(&mut answer).await.unwrap();
     assert_eq!(answer[..8], preamble(WIRE_VERSION)[..8]);
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let answer = async {
         let (mut socket, _) = listener.accept().await.unwrap();
-        socket.write_all(&preamble(WIRE_VERSION + 1)).await.unwrap();
+        socket.write_all(&preamble(version)).await.unwrap();
         socket
     };
     let (refusal, _socket) = tokio::join!(refusal(&mut client, &address), answer);
-    assert_eq!(refusal, Refusal::Version(WIRE_VERSION + 1));
+    assert_eq!(refusal, Refusal::Version(version));
+    refusal
 }
 
 #[tokio::test]

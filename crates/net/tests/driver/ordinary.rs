@@ -23,6 +23,7 @@ async fn the_machine_learns_the_identity_in_the_certificate() {
         read_only: true,
         root_squash: true,
         host: None,
+        level: rankfs_proto::Level::NEWEST,
     };
     let client = Node::start(cluster.credential(&identity));
     client.dial(1, &server.address);

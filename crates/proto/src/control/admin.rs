@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterStatus;
-use crate::{Epoch, RankId};
+use super::{ClusterStatus, ConnectedClient};
+use crate::{Epoch, Level, RankId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -11,6 +11,8 @@ pub enum AdminRequest {
     Status,
     /// Only an administrator may.
     Act(Action),
+    /// Those that subscribe to this monitor. A credential that may not see every directory may not ask.
+    Clients,
 }
 
 /// Each may be repeated, at any monitor, without taking effect twice.
@@ -42,15 +44,18 @@ pub enum Action {
     Balancer {
         on: bool,
     },
+    /// Puts the cluster at this level for good, if every daemon knows it.
+    Raise(Level),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminResponse {
-    Status(Box<ClusterStatus>),
+    Status(#[serde(with = "crate::described")] Box<ClusterStatus>),
     /// The action is durable. Status shows when a drain or a move has ended.
     Done,
     /// Nothing was done, for this reason.
     Refused(String),
     /// The action may or may not have been taken. Ask again, here or at another monitor.
     Unavailable(String),
+    Clients(#[serde(with = "crate::described")] Vec<ConnectedClient>),
 }

@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{Paths, Rack, RankMap, RankStatus, ServerId};
-use crate::{Epoch, RankId, token::ClusterKey};
+use crate::{Epoch, Level, RankId, token::ClusterKey};
 
 /// A server also sends a beacon at once when its [`Standing`] changes.
 pub const BEACON_EVERY: Duration = Duration::from_millis(200);
@@ -28,6 +28,8 @@ pub struct Beacon {
     pub pid: u32,
     /// Of its program.
     pub build: String,
+    /// The newest that its program knows.
+    pub level: Level,
     /// Rises with each beacon.
     pub serial: u64,
     /// For how long in all its process has been stopped or throttled.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, RankId, ids::Generation};
+use crate::{Epoch, Level, RankId, ids::Generation};
 
 /// These two begin the object in which the monitors store the map.
 pub const MAP_MAGIC: &[u8; 4] = b"RKMP";
-/// It rises with the store's format too. A monitor stores a map before any server has a rank, so an older build then
-/// stops at the map, and never meets a journal that it would take for damaged.
-pub const MAP_FORMAT: u16 = 8;
+/// The first that has a level. Every later one begins with the same fields, so any release can read that much, stops at
+/// the map if its level is too new, and never meets a journal that it would take for damaged.
+pub const MAP_FORMAT: u16 = 9;
 
 /// One run of a server process. A restarted server is a stranger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +70,28 @@ pub struct RankMap {
     pub on_trial: Vec<(RankId, String)>,
     /// The monitors' addresses, as their leader has them. Empty until one has said. See [`MonitorList`](super::MonitorList).
     pub monitors: Vec<String>,
+    pub level: Level,
+}
+
+/// As maps of formats 5 to 8 and backups of version 4 have it.
+#[derive(Deserialize)]
+#[serde(rename = "RankMap")]
+pub struct RankMap8 {
+    version: u64,
+    ranks: Vec<RankSlot>,
+    revoked: BTreeSet<String>,
+    standbys: Vec<String>,
+    balancer: bool,
+    on_trial: Vec<(RankId, String)>,
+    monitors: Vec<String>,
+}
+
+impl From<RankMap8> for RankMap {
+    fn from(
+        RankMap8 { version, ranks, revoked, standbys, balancer, on_trial, monitors }: RankMap8,
+    ) -> RankMap {
+        RankMap { version, ranks, revoked, standbys, balancer, on_trial, monitors, level: Level::NONE }
+    }
 }
 
 /// As maps of format 4 and backups of version 3 have it.
@@ -86,7 +108,7 @@ pub struct RankMap4 {
 
 impl From<RankMap4> for RankMap {
     fn from(RankMap4 { version, ranks, revoked, standbys, balancer, on_trial }: RankMap4) -> RankMap {
-        RankMap { version, ranks, revoked, standbys, balancer, on_trial, monitors: Vec::new() }
+        RankMap8 { version, ranks, revoked, standbys, balancer, on_trial, monitors: Vec::new() }.into()
     }
 }
 
@@ -108,19 +130,28 @@ impl RankMap {
     }
 
     /// Out of the object in which the monitors store it. After its magic and format, that has a version, a guard and
-    /// the map, and it ends with a checksum. None if it is damaged, or has another format.
+    /// the map, and it ends with a checksum. None if it is damaged, or is from before levels.
     pub fn from_object(bytes: &[u8]) -> Option<RankMap> {
         let sound =
             bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
-        let fields = sound?.0.strip_prefix(MAP_MAGIC)?.strip_prefix(&MAP_FORMAT.to_le_bytes())?;
+        let header = sound?.0.strip_prefix(MAP_MAGIC)?.split_first_chunk();
+        let (_, fields) = header.filter(|(format, _)| u16::from_le_bytes(**format) >= MAP_FORMAT)?;
         let (_, _, map): (u64, (u64, u64), RankMap) = postcard::from_bytes(fields).ok()?;
         Some(map)
     }
 
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
-        let RankMap { version, ref ranks, ref standbys, balancer, ref on_trial, ref monitors, revoked: _ } =
-            *self;
+        let RankMap {
+            version,
+            ref ranks,
+            ref standbys,
+            balancer,
+            ref on_trial,
+            ref monitors,
+            level,
+            revoked: _,
+        } = *self;
         RankMap {
             version,
             ranks: ranks.clone(),
@@ -128,6 +159,7 @@ impl RankMap {
             balancer,
             on_trial: on_trial.clone(),
             monitors: monitors.clone(),
+            level,
             revoked: BTreeSet::new(),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{RankMap, RankSlot};
-use crate::RankId;
+use crate::{Level, RankId};
 
 /// What a monitor has told one connection so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,11 +36,12 @@ struct MapChanges {
     balancer: bool,
     on_trial: Splice<(RankId, String)>,
     monitors: Splice<String>,
+    level: Level,
 }
 
 impl MapUpdate {
     pub fn between(old: &Published, new: &Published) -> MapUpdate {
-        let RankMap { version, ranks, standbys, balancer, on_trial, monitors, revoked: _ } = &*new.map;
+        let RankMap { version, ranks, standbys, balancer, on_trial, monitors, level, revoked: _ } = &*new.map;
         let map = (old.map != new.map).then(|| MapChanges {
             version: *version,
             ranks: Splice::between(&old.map.ranks, ranks),
@@ -48,6 +49,7 @@ impl MapUpdate {
             balancer: *balancer,
             on_trial: Splice::between(&old.map.on_trial, on_trial),
             monitors: Splice::between(&old.map.monitors, monitors),
+            level: *level,
         });
         let successors =
             (old.successors != new.successors).then(|| Splice::between(&old.successors, &new.successors));
@@ -64,6 +66,7 @@ impl MapUpdate {
                 balancer: changes.balancer,
                 on_trial: changes.on_trial.apply(&known.map.on_trial),
                 monitors: changes.monitors.apply(&known.map.monitors),
+                level: changes.level,
                 revoked: Default::default(),
             });
         }

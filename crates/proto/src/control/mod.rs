@@ -118,6 +118,8 @@ pub enum Control {
         version: u64,
         age: Duration,
     },
+    /// Like `Mounted`, from any client but a command. A mount says both.
+    Running(MountsBuild),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

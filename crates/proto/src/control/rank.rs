@@ -47,6 +47,7 @@ pub struct RankStatus {
     pub quotas: QuotaStatus,
     /// The addresses of the servers that keep a copy of what is not yet durable.
     pub witnesses: Vec<String>,
+    #[serde(with = "crate::described")]
     pub counters: RankCounters,
     /// Where most of the last few seconds' requests went, the busiest first.
     pub hot_subtrees: Vec<HotSubtree>,
@@ -67,6 +68,7 @@ pub struct Keeper {
 
 /// The changes whose replies waited for the store, by the first reason that each had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LateReplies {
     /// It reached another rank.
     pub across_ranks: u64,
@@ -91,6 +93,7 @@ impl LateReplies {
 
 /// The milliseconds that requests have waited at a rank, added up, by what for. They are sampled ten times a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Waited {
     /// For the rank's thread.
     pub turn: u64,
@@ -125,6 +128,7 @@ impl Waited {
 
 /// Totals count from the start of this epoch; the rest are levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RankCounters {
     pub queries_total: u64,
     /// Those of them that were answered on the connections' own threads.

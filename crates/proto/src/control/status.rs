@@ -1,15 +1,20 @@
 //! The cluster as one monitor sees it. The field names are those of `rankfs status --json`.
+//!
+//! It is sent [with those names](crate::described), so a new field must have a default.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Rack, RankStatus, Reach, Service, beacon::shorten};
-use crate::{Epoch, RankId, Timestamp};
+use crate::{Epoch, Level, RankId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ClusterStatus {
     pub map_version: u64,
+    /// None until the monitor has read the map.
+    pub level: Option<Level>,
     /// Indexed by rank, retired ones included. Empty until the monitor has read the map.
     pub ranks: Vec<RankInfo>,
     pub standbys: Vec<StandbyInfo>,
@@ -32,6 +37,7 @@ pub struct ClusterStatus {
 
 /// How the monitors fare at marking silent OSDs down.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct OsdWatchStatus {
     /// Why they leave all of that to Ceph, if they do.
     pub off: Option<String>,
@@ -88,6 +94,16 @@ pub struct ClientWait {
 pub struct MountsBuild {
     pub build: String,
     pub client: String,
+}
+
+/// A mount, or a program that uses the library.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectedClient {
+    /// Its host and process.
+    pub client: String,
+    pub is_mount: bool,
+    pub build: String,
+    pub level: Level,
 }
 
 impl MountsBuild {
@@ -150,6 +166,7 @@ pub struct RankInfo {
     pub limps: bool,
     pub pid: Option<u32>,
     pub build: Option<String>,
+    pub level: Option<Level>,
     pub address: Option<String>,
     pub service: Service,
     /// The holder's latest report, if it lives.
@@ -168,6 +185,7 @@ pub struct StandbyInfo {
     pub limps: bool,
     pub pid: u32,
     pub build: String,
+    pub level: Level,
     pub address: String,
     pub following: Option<RankId>,
     pub warm: bool,
@@ -186,6 +204,7 @@ pub struct MonitorInfo {
     /// None if the monitor that answered does not hear it.
     pub pid: Option<u32>,
     pub build: Option<String>,
+    pub level: Option<Level>,
     pub address: String,
     pub subscribers: u64,
     /// What keeps it from the rank map.

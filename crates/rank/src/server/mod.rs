@@ -23,11 +23,12 @@ use std::{
 use bytes::Bytes;
 use rankfs_database::Tuning;
 use rankfs_proto::{
-    Epoch, Identity, Instant, Message, Now, RankId, Role,
+    Epoch, Identity, Instant, Level, Message, Now, RankId, Role,
     control::{
         Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Rack,
         RankMap, Replays, ReplaysWanted, Seat, ServerId, Standing, Vouched,
     },
+    level::Misfit,
     machine::{Conn, Effect, Event, Machine},
 };
 use rankfs_store::{SharedStore, Watch};
@@ -60,6 +61,8 @@ pub struct ServerConfig {
     pub pid: u32,
     /// Of its program.
     pub build: String,
+    /// The newest that its program knows.
+    pub level: Level,
     pub monitors: Vec<String>,
     pub tuning: Tuning,
     pub limits: Limits,
@@ -97,6 +100,8 @@ pub struct Server {
     rack: Option<Rack>,
     pid: u32,
     build: String,
+    level: Level,
+    misfit: Option<Misfit>,
     life: Life,
     orders: Option<Orders>,
     post: Post,
@@ -127,6 +132,8 @@ impl Server {
             rack: config.rack,
             pid: config.pid,
             build: config.build,
+            level: config.level,
+            misfit: None,
             life: Life::Running,
             orders: None,
             post: Post::new(
@@ -176,6 +183,11 @@ impl Server {
         self.life == Life::Stopped
     }
 
+    /// Why its process must exit, if so. It has obeyed no map of that level.
+    pub fn misfit(&self) -> Option<Misfit> {
+        self.misfit
+    }
+
     /// What it would tell a monitor now.
     pub fn status(&self) -> Beacon {
         let trouble = self.post.trouble().or_else(|| self.probes.trouble(self.now));
@@ -184,6 +196,7 @@ impl Server {
             rack: self.rack.clone(),
             pid: self.pid,
             build: self.build.clone(),
+            level: self.level,
             serial: self.serial,
             stood_still: Duration::from_micros(self.stalled_micros.load(Relaxed)),
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
@@ -250,6 +263,10 @@ impl Server {
             }
             _ => return,
         };
+        if let Err(misfit) = self.level.check_daemon(orders.map.level) {
+            self.misfit = Some(misfit);
+            return;
+        }
         self.monitors.heard(self.now.awake, conn, out);
         self.probes.compare(self.now, &orders.probe);
         self.audience.hear_of_appeals(self.now.awake, orders.missed_by);
@@ -269,6 +286,7 @@ impl Server {
     /// A server that hears too few monitors still learns of revocations, and of where the monitors have gone.
     fn read_stored_map(&mut self, object: &[u8], out: &mut Out) {
         let Some(stored) = RankMap::from_object(object) else { return };
+        self.misfit = self.misfit.or(self.level.check_daemon(stored.level).err());
         self.monitors.follow(&stored);
         if let Some(orders) = &mut self.orders
             && add_revoked(&mut orders.map, &stored)

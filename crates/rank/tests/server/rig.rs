@@ -40,6 +40,7 @@ impl Rig {
             id: id(name),
             pid: 1,
             build: String::new(),
+            level: rankfs_proto::Level::NEWEST,
             monitors: vec!["a".into()],
             tuning: Tuning::default(),
             // Tests stage an eviction by silence alone.

@@ -108,7 +108,7 @@ async fn issue(dir: &Path, args: Issue) -> Result<()> {
         None => None,
     };
     let out = out.unwrap_or_else(|| name.clone().into());
-    let identity = Identity { role, name, path, read_only, root_squash, host: None };
+    let identity = Identity { path, read_only, root_squash, ..Identity::unrestricted(role, &name) };
     let end = (role == Role::Client).then(|| SystemTime::now() + DAY * days.unwrap_or(DEFAULT_DAYS));
     rankfs_admin::local_paths::refuse_users_links(&out)?;
     kit::issue(dir, &identity, end, &out, data_user.zip(data_keyring))?;

@@ -6,16 +6,18 @@ use std::{
     net::TcpListener,
     path::Path,
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use rankfs_admin::log::{self, Log};
 use rankfs_net::Credential;
-use rankfs_proto::{Identity, Role, control::Rack};
+use rankfs_proto::{Identity, Role, control::Rack, level::Misfit};
 use rankfs_store::{SetupError, SharedStore};
 
 /// Enough to read and write for one machine at its fastest.
 const USUAL_THREADS: usize = 12;
+const LOOK_FOR_MISFIT_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct DaemonArgs {
@@ -88,6 +90,21 @@ pub fn open_store(open: impl Fn() -> Result<SharedStore, SetupError>) -> Result<
 
 pub fn listen(address: &str) -> Result<TcpListener> {
     rankfs_net::listen(address).with_context(|| format!("cannot listen on {address}"))
+}
+
+pub async fn await_misfit(look: impl Fn() -> Option<Misfit>) -> Misfit {
+    loop {
+        tokio::time::sleep(LOOK_FOR_MISFIT_EVERY).await;
+        if let Some(misfit) = look() {
+            return misfit;
+        }
+    }
+}
+
+/// A service manager starts it again, and so runs the right release as soon as that is installed.
+pub fn fail(misfit: Misfit) -> ! {
+    tracing::error!("{misfit}");
+    rankfs_admin::runtime::exit(1)
 }
 
 /// Ends the process without waiting for the store, which may never answer. Nothing is left to save.

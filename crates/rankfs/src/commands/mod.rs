@@ -38,6 +38,7 @@ mod survey;
 mod top;
 mod typed_path;
 mod up;
+mod upgrade;
 mod values;
 mod watchdog;
 
@@ -53,7 +54,7 @@ use tracing_subscriber::EnvFilter;
 
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
-#[command(name = "rankfs", version = crate::BUILD)]
+#[command(name = "rankfs", version = crate::BUILD.as_str())]
 pub struct Cli {
     /// The folder that holds rankfs.toml and the credentials [default: .rankfs]
     #[arg(long, global = true, env = "RANKFS_CLUSTER", value_name = "DIR")]
@@ -126,6 +127,8 @@ enum Command {
     Client(client::Args),
     /// Let busy ranks move subtrees to idle ones, or stop them
     Balancer(balancer::Args),
+    /// Show which release each daemon and mount runs, and what is left of an upgrade; or take one of its steps
+    Upgrade(upgrade::Args),
     /// Read or verify what a rank has stored, without any daemon
     #[command(subcommand)]
     Journal(journal::Args),
@@ -190,6 +193,7 @@ impl Cli {
             Command::Blocked(args) => block_on(blocked::run(dir, args)),
             Command::Client(args) => block_on(client::run(dir, args)),
             Command::Balancer(args) => block_on(balancer::run(dir, args)),
+            Command::Upgrade(args) => block_on(upgrade::run(dir, args)),
             Command::Journal(args) => block_on(journal::run(dir, args)),
             Command::Init(args) => init::run(dir, args),
             Command::PrepareCeph => prepare_ceph::run(dir),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use rankfs_admin::runtime::{StopRequests, block_on};
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
-use rankfs_proto::{Role, machine::Machine};
+use rankfs_proto::{Level, Role, machine::Machine};
 
 use super::daemon::{self, DaemonArgs, Location};
 use crate::web;
@@ -50,9 +50,11 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         rack: args.location.rack,
         monitors,
         initial_ranks,
+        initial_level: Level::NEWEST,
+        level: Level::NEWEST,
         credential: own_name.clone(),
         pid: std::process::id(),
-        build: crate::BUILD.to_owned(),
+        build: crate::BUILD.clone(),
         incarnation: rand::random(),
     };
     let mut monitor = Monitor::new(config, metadata);
@@ -78,6 +80,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         };
         tokio::select! {
             _ = stop.next() => daemon::exit(),
+            misfit = daemon::await_misfit(|| driver.read(|monitor, _| monitor.misfit())) => daemon::fail(misfit),
             () = revoked => bail!("the credential {own_name} has been revoked: issue a new one for this monitor"),
         }
     })

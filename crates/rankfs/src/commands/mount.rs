@@ -238,8 +238,8 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
             _ = client.close_within(super::session::CLOSE_PATIENCE).await;
         }
         let mount = mount?;
-        tracing::info!("rankfs {} serves {}", crate::BUILD, path.display());
-        client.report_build(crate::BUILD.into());
+        tracing::info!("rankfs {} serves {}", *crate::BUILD, path.display());
+        client.report_build(crate::BUILD.clone());
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
         let is_detached = args.detached;
         let on_ready = move |fallback| {

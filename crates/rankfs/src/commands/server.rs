@@ -8,7 +8,7 @@ use rankfs_admin::{
     runtime::{StopRequests, block_on},
 };
 use rankfs_net::{ClusterConfig, Driver, Threads};
-use rankfs_proto::{Role, control::ServerId};
+use rankfs_proto::{Level, Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
@@ -76,7 +76,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         id,
         rack: args.location.rack,
         pid: std::process::id(),
-        build: crate::BUILD.to_owned(),
+        build: crate::BUILD.clone(),
+        level: Level::NEWEST,
         monitors,
         tuning: database_tuning(&tuning),
         limits,
@@ -99,7 +100,10 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
                 tracing::warn!("cannot note the pools' names in the data pool: {error}");
             }
         });
-        stop.next().await;
+        select! {
+            () = stop.next() => {}
+            misfit = daemon::await_misfit(|| driver.read(|server, _| server.misfit())) => daemon::fail(misfit),
+        }
         select! {
             () = hand_over(&driver) => {}
             () = sleep(HANDOVER_PATIENCE) => tracing::warn!("the rank could not be handed over in time"),

@@ -17,7 +17,7 @@ use rankfs_client::machine::{Call, ClientMachine, Config, Notice, Read};
 use rankfs_database::Tuning;
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_proto::{
-    Caller, Handle, Identity, Instant, RankId, Role,
+    Caller, Handle, Identity, Instant, Level, RankId, Role,
     control::{Action, Rack, ServerId},
     manage::Manage,
     ops::Query,
@@ -262,6 +262,8 @@ impl Cluster {
                 initial_key: KEY,
                 pid,
                 build: String::new(),
+                level: Level::NEWEST,
+                initial_level: Level::NEWEST,
                 incarnation,
             };
             self.world.start(node, Monitor::new(config, metadata));
@@ -273,6 +275,7 @@ impl Cluster {
                 rack: self.rack_of(node),
                 pid,
                 build: String::new(),
+                level: Level::NEWEST,
                 monitors,
                 tuning: self.shape.tuning.clone(),
                 limits: self.shape.limits,

@@ -280,6 +280,7 @@ fn beacon() -> Control {
         paths: Default::default(),
         server: ServerId { name: "impostor".into(), incarnation: 1, address: "127.0.0.1:1".into() },
         build: String::new(),
+        level: Default::default(),
         pid: 1,
         serial: 1,
         orders_version: 0,

@@ -1,0 +1,38 @@
+//! Upgrading a cluster while it serves. The administrator restarts the daemons, and these commands do the rest. None keeps
+//! any state, so each can be interrupted and run again.
+
+mod prepare;
+mod progress;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rankfs_proto::{
+    Level,
+    control::{Action, AdminRequest, AdminResponse},
+};
+use tokio::time::{Instant, sleep};
+
+pub use self::{prepare::prepare, progress::Progress};
+use crate::Admin;
+
+const MONITORS_AGREE_WITHIN: Duration = Duration::from_secs(30);
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// Raises the cluster to this program's level, and returns the one that it had.
+pub async fn finish(admin: &Admin) -> Result<Level> {
+    let before = admin.wait_for(MONITORS_AGREE_WITHIN, |status| Ok(status.level)).await?;
+    Level::NEWEST.check_daemon(before)?;
+    admin.act(Action::Raise(Level::NEWEST)).await?;
+    // A new mount would be refused if it asked a monitor that lags.
+    let lags = |answer: &_| matches!(answer, AdminResponse::Status(its) if its.level.is_some_and(|it| it < Level::NEWEST));
+    let deadline = Instant::now() + MONITORS_AGREE_WITHIN;
+    while admin.ask_each(AdminRequest::Status).await.iter().flatten().any(lags) {
+        ensure!(
+            Instant::now() < deadline,
+            "the level has been raised, but some monitor has not heard: see `rankfs status`"
+        );
+        sleep(CHECK_EVERY).await;
+    }
+    Ok(before)
+}

@@ -1,0 +1,69 @@
+//! Making one daemon dispensable, so that its restart holds up no job.
+//!
+//! A server that is stopped hands its rank over by itself, but waits only a few seconds for a standby to read the journal, and
+//! cannot know that the daemon before it is not back yet. Here there is time for both.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rankfs_proto::control::{Action, ClusterStatus, Phase, Reach};
+use tokio::time::{Instant, sleep};
+
+use crate::Admin;
+
+/// Clients hear of a new standby within two seconds, and then connect to it ahead of need.
+const WHOLE_FOR: Duration = Duration::from_secs(3);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+const TELL_AFTER: Duration = Duration::from_secs(5);
+
+/// Returns once the monitor or server of this name holds no rank, and the cluster can do without it. `tell` is given
+/// whatever it waits long for.
+pub async fn prepare(admin: &Admin, name: &str, patience: Duration, tell: impl Fn(&str)) -> Result<()> {
+    let (began, mut whole_since, mut told) = (Instant::now(), Instant::now(), None);
+    let mut has_moved = false;
+    loop {
+        let status = admin.status().await?;
+        let held = status.living_ranks().find(|it| it.server.as_deref() == Some(name));
+        let is_monitor = status.monitors.iter().any(|it| it.name == name);
+        let is_known = is_monitor || held.is_some() || status.standbys.iter().any(|it| it.server == name);
+        if let Some(lack) = lack(&status, is_monitor) {
+            ensure!(
+                began.elapsed() < patience,
+                "{name} cannot be spared, because {lack}: see `rankfs status`"
+            );
+            if began.elapsed() >= TELL_AFTER && told.as_ref() != Some(&lack) {
+                tell(told.insert(lack));
+            }
+            whole_since = Instant::now();
+        } else if whole_since.elapsed() >= WHOLE_FOR || (has_moved && held.is_none() && is_known) {
+            match held {
+                _ if !is_known => {
+                    bail!("no monitor or running server is called {name}: see `rankfs upgrade`")
+                }
+                None => return Ok(()),
+                Some(held) => admin.act(Action::HandOver { rank: held.rank, epoch: held.epoch }).await?,
+            }
+            (has_moved, whole_since) = (true, Instant::now());
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+/// Why the cluster cannot spare a daemon now.
+fn lack(status: &ClusterStatus, is_monitor: bool) -> Option<String> {
+    let monitors =
+        status.monitors.iter().filter(|it| it.pid.is_none() || it.trouble.is_some() || it.apart.is_some());
+    let monitors = monitors.map(|it| format!("monitor {} is down or in trouble", it.name));
+    let leaderless = status.ranks.is_empty() || !status.monitors.iter().any(|it| it.leader);
+    let ranks = status.living_ranks().filter(|it| it.phase != Some(Phase::Active) || it.handing_over);
+    let ranks = ranks.map(|it| format!("rank {} is not settled on a server", it.rank));
+    let standbys = status.standbys.iter().filter(|it| !it.warm || it.store != Reach::Steady);
+    let standbys = standbys.map(|it| format!("standby {} has not caught up", it.server));
+    let no_standby = !is_monitor && status.standbys.is_empty();
+    (leaderless.then(|| "no monitor leads".to_owned()).into_iter())
+        .chain(monitors)
+        .chain(ranks)
+        .chain(standbys)
+        .chain(no_standby.then(|| "there is no standby".to_owned()))
+        .next()
+}
