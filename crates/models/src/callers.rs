@@ -5,6 +5,10 @@
 //! a killed caller until every deadline has passed. A program of the library goes at once, and takes its client along. So does the
 //! job of a mount that is killed with its keeper. A keeper that lives holds the job until the last deadline that the mount has
 //! written in their ledger.
+//!
+//! The rank does not ask at all if it has counted no look since the sending. But the old state can also be seen in a *copy*, where
+//! the rank does not see it happen. A change waits for each copy to end, and that end counts as a look.
+//!
 //! Clocks run at one rate here, and the simulator lets them drift.
 
 use stateright::{Model, Property};
@@ -13,7 +17,8 @@ use crate::{breaks, holds};
 
 type Time = u8;
 
-const TICKS: Time = 7;
+const TICKS: Time = 8;
+const SENT: Time = 1;
 const LIFETIME: Time = 2;
 
 const NOT_AFTER_ITS_JOB: &str = "while a mount or its keeper lives, no change is made once its job has gone";
@@ -33,7 +38,30 @@ enum Flaw {
     TrustsAMountAtOnce,
     KeeperLetsGoAtOnce,
     WritesTheLedgerAfterSending,
+    CountsNoQuery,
+    /// It takes a copy to have been used only when it was made.
+    CountsNoEndOf(Elsewhere),
+    CountsOnlyLooksAfterTheArrival,
+    CountsNoLookInTheSendingsTick,
 }
+
+/// Where the old state can be seen besides the rank's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Elsewhere {
+    /// A capability or a lease on pages. Its holder gives it up unasked, and says so later.
+    Released,
+    /// One that the rank takes back, or whose lease it lets run out.
+    Revoked,
+    /// The rank withdraws it at once, but by a time that it took at the start of its turn.
+    Board,
+    /// Another rank has the rows until they arrive, or a predecessor has them.
+    OtherHolder,
+    /// A snapshot's cut, or a scan's.
+    Cut,
+}
+
+const COPIES: [Elsewhere; 5] =
+    [Elsewhere::Released, Elsewhere::Revoked, Elsewhere::Board, Elsewhere::OtherHolder, Elsewhere::Cut];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Job {
@@ -67,6 +95,9 @@ struct State {
     /// Of the change, while it waits at the rank.
     deadline: Option<Time>,
     question: Option<Question>,
+    copy: Option<Elsewhere>,
+    /// The latest that the rank has counted. There was one before the sending.
+    looked_at: Time,
     has_rerun: bool,
     /// What had become of the job when the change was made, and whether it had been run again.
     made: Option<(Job, bool)>,
@@ -89,6 +120,8 @@ enum Step {
     Rerun,
     /// A rerun that only reads, and so could fail no condition.
     Look,
+    LookAtCopy,
+    EndCopy,
     Arrive,
     Ask,
     Answer,
@@ -103,9 +136,13 @@ impl Model for Callers {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
+        let first = SENT + LIFETIME;
         let sent =
-            State { last_chance: LIFETIME, ledger: LIFETIME, to_rank: Some(LIFETIME), ..State::default() };
-        vec![State { is_on_a_mount: true, ..sent.clone() }, sent]
+            State { now: SENT, last_chance: first, ledger: first, to_rank: Some(first), ..State::default() };
+        let copies = COPIES.map(Some).into_iter().chain([None]);
+        copies
+            .flat_map(|copy| [false, true].map(|is_on_a_mount| State { is_on_a_mount, copy, ..sent.clone() }))
+            .collect()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
@@ -119,6 +156,8 @@ impl Model for Callers {
             WriteLedger,
             Rerun,
             Look,
+            LookAtCopy,
+            EndCopy,
             Arrive,
             Ask,
             Answer,
@@ -134,7 +173,10 @@ impl Model for Callers {
         };
         let is_kept = (state.is_on_a_mount || has(Flaw::TakesALibraryForAMount))
             && (state.was_asked_twice() || has(Flaw::TrustsAMountAtOnce));
-        let is_wanted = state.question.is_some_and(|it| it.is_answered && (is_kept || !it.is_overtaken));
+        let is_unseen = state.looked_at < SENT + Time::from(has(Flaw::CountsNoLookInTheSendingsTick));
+        let is_wanted =
+            state.question.map_or(is_unseen, |it| it.is_answered && (is_kept || !it.is_overtaken));
+        let is_ready = state.deadline.is_some() && state.copy.is_none();
         match step {
             Step::Tick if now < TICKS => state.now += 1,
             Step::Kill if state.job == Job::Alive => state.job = Job::Killed,
@@ -145,11 +187,21 @@ impl Model for Callers {
             Step::KillKeeper if state.has_mount_died => state.has_keeper_died = true,
             Step::WriteLedger if !state.has_mount_died => state.ledger = state.last_chance,
             Step::Look if state.job == Job::Gone && has(Flaw::LetsReadersPassUnnoticed) => {
-                state.has_rerun = true
+                (state.has_rerun, state.looked_at) = (true, now);
             }
+            Step::LookAtCopy if state.job == Job::Gone && state.copy.is_some() => state.has_rerun = true,
+            Step::EndCopy => match state.copy.take()? {
+                copy if has(Flaw::CountsNoEndOf(copy)) => {}
+                // It goes by the end of the lease under which the board was open.
+                Elsewhere::Board => state.looked_at = now + 1,
+                _ => state.looked_at = now,
+            },
             // It has waited for the answer as long as it will.
             Step::Rerun | Step::Look if state.job == Job::Gone => {
                 state.has_rerun = true;
+                if !has(Flaw::CountsNoQuery) {
+                    state.looked_at = state.looked_at.max(now);
+                }
                 state
                     .question
                     .iter_mut()
@@ -162,8 +214,11 @@ impl Model for Callers {
                     deadline => deadline,
                 });
                 state.question.iter_mut().for_each(|question| question.is_answered = true);
+                if has(Flaw::CountsOnlyLooksAfterTheArrival) {
+                    state.looked_at = 0;
+                }
             }
-            Step::Ask if state.deadline.is_some() && state.question.is_none_or(|it| it.is_answered) => {
+            Step::Ask if is_ready && state.question.is_none_or(|it| it.is_answered) => {
                 let is_first = state.question.is_none();
                 state.question = Some(Question { is_first, is_answered: false, is_overtaken: false });
                 state.to_client = Some(now);
@@ -177,7 +232,7 @@ impl Model for Callers {
                     state.ledger = state.last_chance;
                 }
             }
-            Step::Make if is_wanted && now < state.deadline? => {
+            Step::Make if is_ready && is_wanted && now < state.deadline? => {
                 (state.deadline, state.made) = (None, Some((state.job, state.has_rerun)));
             }
             _ => return None,
@@ -197,7 +252,10 @@ impl Model for Callers {
                 matches!(state.made, Some((_, true)))
             }),
             Property::sometimes("it is made after its first deadline", |_, state: &State| {
-                state.made.is_some() && state.last_chance > 2 * LIFETIME
+                state.made.is_some() && state.last_chance > SENT + 2 * LIFETIME
+            }),
+            Property::sometimes("it is made with no question", |_, state: &State| {
+                state.made.is_some() && state.question.is_none()
             }),
             Property::sometimes("a library's is made after its job has gone", |_, state: &State| {
                 state.made == Some((Job::Gone, false))
@@ -229,7 +287,13 @@ fn each_flaw_lets_a_change_come_too_late() {
         Flaw::TakesALibraryForAMount,
         Flaw::LetsReadersPassUnnoticed,
         Flaw::TrustsAMountAtOnce,
-    ] {
+        Flaw::CountsNoQuery,
+        Flaw::CountsOnlyLooksAfterTheArrival,
+        Flaw::CountsNoLookInTheSendingsTick,
+    ]
+    .into_iter()
+    .chain(COPIES.map(Flaw::CountsNoEndOf))
+    {
         breaks(Callers(Some(flaw)), NOT_OVER_A_RERUN);
     }
 }

@@ -277,6 +277,14 @@ pub enum Breach {
     UnguardedQuestion,
     /// What a change will destroy can be read between the rank's question and the answer.
     UnbarredReaders,
+    /// A change is not confirmed, although another session has read its rows since it was sent.
+    UncountedLook,
+    /// The same, although another session has had them cached.
+    UncountedCache,
+    /// The same, although a connection's reader has shown them, or has taken a capability back.
+    UncountedReader,
+    /// The same, although a scan, a snapshot, a predecessor or a whole cache may have shown them.
+    UncountedLookAtAll,
     /// A rank believes any replay.
     UncheckedReplays,
     /// A dead holder is not replaced.

@@ -35,6 +35,7 @@ use crate::{
     ops::{Answer, Change, Outcome, ProgramUse, Query},
     quota::Account,
     snapshot::SnapshotId,
+    time::CHANGE_LIFETIME,
     token::{OpenToken, Receipt},
 };
 
@@ -199,13 +200,27 @@ pub enum Proviso {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// By the holder's [clock](ToClient::Clock). From then on the change is not made, unless its client gives a later one.
+    /// It is [`CHANGE_LIFETIME`] after a time that the clock had reached at the sending.
     pub deadline: Option<Instant>,
     /// See [`Caller::must_confirm`].
     pub must_confirm: bool,
-    /// Nothing keeps its caller if its client is killed too. So from the question on, nobody may even read what it changes.
+    /// Nothing keeps its caller if its client is killed too. So it is confirmed if another client has looked at what it changes
+    /// since its sending, and from the question on nobody may even read that.
     pub bars_readers: bool,
     /// A sync is expected to follow, so that an early reply would be wasted.
     pub is_before_sync: bool,
+}
+
+impl Terms {
+    /// Whether the rank may have to ask for its caller even before its deadline.
+    pub fn may_be_asked(&self) -> bool {
+        self.must_confirm || self.bars_readers
+    }
+
+    /// Its caller was alive when the holder's clock showed this.
+    pub fn sent_after(&self) -> Option<Instant> {
+        Some(self.deadline?.minus(CHANGE_LIFETIME))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,9 @@ pub const CACHE_LEASE: Duration = Duration::from_secs(1);
 pub const RECALL_PATIENCE: Duration = Duration::from_secs(1);
 /// Behind a slow store every answer comes too late for that, so the rank's renewals then grant this instead.
 pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);
+/// From a change's sending to its first deadline. A killed job stays for up to this long, and a change that waits for longer
+/// costs one more trip.
+pub const CHANGE_LIFETIME: Duration = Duration::from_secs(2);
 /// How often a session says that it lives, even if it has nothing to ask.
 pub const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// How seldom it does so at most while it rests. A connection that has been silent for 37 s is closed, so this leaves slack.

@@ -16,6 +16,9 @@
 //! Nothing keeps a killed program of the library, or the job of a killed mount. So the guard of a change that destroys something
 //! *bars readers* too. Nobody can then tell that the change was not made at the question. If somebody has cached the old state
 //! all the same, or a snapshot has seen it, the question is void.
+//!
+//! Most such changes need no question. The caller was alive at the sending, which does as well if no other session has
+//! [looked](Coherence::is_unseen_since) since then.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -31,6 +34,7 @@ use rankfs_proto::{
 use smallvec::SmallVec;
 
 use crate::{
+    coherence::Coherence,
     context::Context,
     tasks::{ChangeTask, Interrupt, Progress, Wait},
 };
@@ -82,14 +86,14 @@ impl Callers {
     /// For a plan that is about to be committed, or to become a transaction. `conn` leads to its client.
     pub fn admit(
         &mut self,
-        cx: &mut Context,
+        (cx, coherence): (&mut Context, &mut Coherence),
         (change, conn): (&ChangeTask, Option<Conn>),
         arrived: Instant,
         plan: &Plan,
     ) -> Progress<()> {
         let (id, place) = (id_of(change), (arrived, id_of(change)));
         self.note_snapshots(cx, id);
-        let needed = (change.terms.must_confirm && plan.remote.is_empty()).then(|| guarded_for(plan));
+        let needed = (change.terms.may_be_asked() && plan.remote.is_empty()).then(|| guarded_for(plan));
         let question = self.questions.get(&id);
         if question.is_some_and(|it| it.answer.is_none() && Some(it.conn) == conn) {
             return Err(await_answer(cx, id));
@@ -98,8 +102,13 @@ impl Callers {
             Some(Question { guard: Guard::Resources(_, guarded), .. }) => &guarded[..],
             _ => &[],
         };
-        let is_confirmed =
-            self.is_kept(id) || needed.iter().flatten().all(|resource| guarded.contains(resource));
+        // One that must wait behind another is asked meanwhile, which gives it its place in the line.
+        let may_go_unasked =
+            question.is_none() && !change.terms.must_confirm && self.last_before(place, plan).is_none();
+        let sent = change.terms.sent_after().filter(|_| may_go_unasked);
+        let is_confirmed = self.is_kept(id)
+            || needed.iter().flatten().all(|resource| guarded.contains(resource))
+            || sent.is_some_and(|sent| coherence.is_unseen_since(cx, sent, change, plan));
         let (is_wanted, is_in_line) = (is_confirmed && self.is_in_time(cx, change), !guarded.is_empty());
         // Each of those before it may give a name to yet another file, so it is asked again only when it is next.
         if is_wanted || is_in_line {
@@ -130,7 +139,7 @@ impl Callers {
                 Err(await_answer(cx, id))
             }
             Some(_) => Ok(is_in_time),
-            None if is_in_time && (!change.terms.must_confirm || self.is_kept(id)) => Ok(true),
+            None if is_in_time && (!change.terms.may_be_asked() || self.is_kept(id)) => Ok(true),
             None if conn.is_none() => Ok(false),
             None => Err(self.ask(cx, change, conn, Guard::LocksOf(txn))),
         }
@@ -256,6 +265,7 @@ impl Callers {
         self.lift_guard(cx, id);
         if let Some(conn) = conn {
             mark!("rank: asks whether a change is still wanted");
+            cx.counters.confirmations_total += 1;
             if let Guard::Resources(place, resources) = &guard {
                 resources
                     .iter()

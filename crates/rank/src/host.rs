@@ -87,6 +87,8 @@ impl Host for RankHost<'_> {
     }
 
     fn hidden_until(&self, resource: Resource) -> Seq {
+        // An operation asks this about all that its result can reveal.
+        self.coherence.looks.note(resource, self.actor, self.now);
         self.coherence.hidden_until(resource, self.actor)
     }
 

@@ -20,9 +20,9 @@
 //! | `tasks` | what there is to do, and what each task waits for |
 //! | `outbox` | connections, and messages that wait to leave |
 //! | `context` | those of the above that every part works with |
-//! | `callers` | asking whether a change's caller is still alive |
 //! | `lock_holders` | asking a file lock's holder before another is refused, and telling it who waits |
 //! | `coherence` | clients' caches, and who may see what is not yet durable |
+//! | `callers` | asking whether a change's caller is still alive |
 //! | `host`, `snapshot_host` | the rank, and a snapshot of it, as the namespace's operations see them |
 //! | `txn` | transactions with other ranks |
 //! | `snapshots` | taking snapshots together with the other ranks, and removing them |

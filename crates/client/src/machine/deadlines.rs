@@ -4,8 +4,9 @@
 //! asks for another, and gets one only while the caller lives. So an owner that keeps a killed caller until its
 //! [last chance](ClientMachine::may_still_change_for) has passed knows that nothing of it happens after it has gone.
 //!
-//! A client that dies with its callers keeps nobody. So each change that destroys something is confirmed, and nobody reads what
-//! it changes from the question on. It is then as if it had been made at the question, while its caller was alive.
+//! A client that dies with its callers keeps nobody. So a change that destroys something is confirmed if another client has
+//! looked since its sending, and nobody reads what it changes from the question on. It is then as if it had been made at the sending
+//! or at the question, while its caller was alive.
 //! A mount that is too slow for that would hold up those readers, and so relies on keeping its caller after all. If it dies,
 //! its keeper does that, until the [last chance](ClientMachine::last_chance) of all its changes.
 
@@ -15,13 +16,11 @@ use rankfs_proto::{
     Instant, RankId,
     load::Thread,
     session::{RequestId, Terms, ToRank},
-    time::{DRIFT_PERCENT, outwait},
+    time::{CHANGE_LIFETIME, DRIFT_PERCENT, outwait},
 };
 
 use super::{ClientMachine, env::Env, window::Sent};
 
-/// A killed job stays for up to this long, and a change that waits for longer costs one more trip.
-const LIFETIME: Duration = Duration::from_secs(2);
 /// A rank that is further away than half of this has its connections broken anyway.
 const LONGEST_LIFETIME: Duration = Duration::from_secs(32);
 
@@ -41,9 +40,9 @@ impl HoldersClock {
 impl Sent {
     /// For a sending at this time.
     pub fn next_terms(&mut self, clock: Option<HoldersClock>, env: &Env) -> Terms {
-        let deadline = self.extend(clock.filter(|_| self.order.expires()), env, LIFETIME);
+        let deadline = self.extend(clock.filter(|_| self.order.expires()), env, CHANGE_LIFETIME);
         let bars_readers = env.config.dies_with_its_callers && self.order.destroys();
-        let must_confirm = self.order.caller.must_confirm || bars_readers;
+        let must_confirm = self.order.caller.must_confirm;
         Terms { deadline, must_confirm, bars_readers, is_before_sync: false }
     }
 
@@ -92,7 +91,7 @@ impl ClientMachine {
         // If the last answer came too late, as it does over a slow link, this one must not.
         let since_last = sent.confirmed_at.replace(env.now).map_or(Duration::ZERO, |last| env.now - last);
         let clock = session.link.clock.filter(|_| sent.order.expires() || (can_keep && sent.order.appends()));
-        let deadline = sent.extend(clock, env, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
+        let deadline = sent.extend(clock, env, (2 * since_last).clamp(CHANGE_LIFETIME, LONGEST_LIFETIME));
         let is_kept = can_keep && deadline.is_some();
         session.link.send(ToRank::Wanted { id, question, deadline, is_kept }, env);
     }

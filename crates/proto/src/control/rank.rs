@@ -145,6 +145,8 @@ pub struct RankCounters {
     pub busy_micros_total: u64,
     pub transactions_total: u64,
     pub revokes_total: u64,
+    /// How often it has asked a client whether a change is still wanted, which costs that change a round trip.
+    pub confirmations_total: u64,
     pub evictions_total: u64,
     /// Those that clients have handed in here for other ranks, which were late.
     pub deposits_total: u64,

@@ -99,6 +99,8 @@ impl Coherence {
 
     /// Lifts the session's locks. Whatever they held back now follows its replays in the journal.
     pub fn is_back(&mut self, cx: &mut Context, no: SessionNo) {
+        // This holder cannot know what it had cached until now.
+        self.looks.note_everything(Some(no), cx.now.instant);
         self.absent.remove(cx.db.ledger(), no);
         cx.tasks.wake(Wait::Session(no));
     }

@@ -66,6 +66,7 @@ impl Coherence {
             self.drop_revokes(cx, no, session.revokes);
             self.end_leases_of(cx, no);
         }
+        self.looks.note_everything(None, cx.now.instant);
         let seq = cx.db.submitted() + 1;
         if is_evicted || self.absent.contains(no) {
             // Until this is durable, a successor could still take the session back. It would replay what readers have
@@ -114,13 +115,15 @@ impl Coherence {
     }
 
     /// For the few resources that come with a change.
-    pub fn release(&mut self, no: SessionNo, resources: &[Resource]) {
+    pub fn release(&mut self, now: Instant, no: SessionNo, resources: &[Resource]) {
+        self.looks.note_given_up(resources, no, now);
         if let Some(session) = self.sessions.get(&no) {
             self.capabilities.release(session.cache, resources);
         }
     }
 
-    pub fn release_in_bulk(&mut self, no: SessionNo, resources: &[Resource]) {
+    pub fn release_in_bulk(&mut self, now: Instant, no: SessionNo, resources: &[Resource]) {
+        self.looks.note_given_up(resources, no, now);
         if let Some(session) = self.sessions.get(&no) {
             self.capabilities.release_in_bulk(session.cache, resources);
         }

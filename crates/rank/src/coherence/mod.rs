@@ -15,6 +15,7 @@ mod hellos;
 mod holders;
 mod intents;
 mod lessor;
+mod looks;
 mod pages;
 mod readers;
 mod reclaimed;
@@ -44,6 +45,7 @@ use self::{
     caches::SessionCache,
     capabilities::Capabilities,
     intents::Intents,
+    looks::Looks,
     pages::PageLeases,
     readers::{Board, Readers},
     undurable::{Grant, Undurable},
@@ -72,6 +74,7 @@ pub struct Coherence {
     /// The inherited sessions that have yet to say what they hold.
     unready: BTreeSet<SessionNo>,
     pub unclaimed: Unclaimed,
+    pub looks: Looks,
 }
 
 impl Coherence {
@@ -95,6 +98,7 @@ impl Coherence {
             absent: Absent::new(cx.db.ledger()),
             unready: cx.db.ledger().sessions.keys().copied().collect(),
             unclaimed: Unclaimed::new(board),
+            looks: Looks::default(),
         }
     }
 

@@ -26,7 +26,7 @@ use rankfs_namespace::{
     rows::{self, Key, Place, SessionNo},
 };
 use rankfs_proto::{
-    Ino, Instant,
+    Ino, Instant, Resource,
     hash::HashMap,
     mark,
     ops::{Change, SetAttr, WriteKind},
@@ -129,6 +129,10 @@ impl PageLeases {
         cause.ends_leases(plan, is_leased).collect()
     }
 
+    pub fn is_leased_but_to(&self, no: SessionNo, file: Ino) -> bool {
+        self.holders(file).any(|holder| holder != no) && !Breach::UncountedCache.planted()
+    }
+
     fn holders(&self, file: Ino) -> impl Iterator<Item = SessionNo> {
         self.files.get(&file).into_iter().flat_map(|leases| leases.holders.iter().copied())
     }
@@ -150,6 +154,7 @@ impl Leases {
 
 impl Coherence {
     fn end_lease(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.looks.note_given_up(&[Resource::core(file)], no, cx.now.instant);
         self.pages.sessions.entry(no).and_modify(|holder| _ = holder.files.remove(&file));
         self.note_pages_dropped(cx, no, file);
         self.pages.note_size_answered(cx, no, file);

@@ -275,8 +275,10 @@ impl Coherence {
 
     fn revoke_ended(&mut self, cx: &mut Context, no: SessionNo, resources: &[Resource]) {
         if resources.is_empty() {
+            self.looks.note_everything(Some(no), cx.now.instant);
             self.cache_emptied(cx, no);
         }
+        self.looks.note_given_up(resources, no, cx.now.instant);
         self.stop_waiting_for(cx, resources);
     }
 

@@ -89,7 +89,7 @@ impl Rank {
         };
         let (mut room, mut may_add_name, mut may_move_files) = (Ok(()), true, true);
         if replay.is_none() {
-            self.coherence.release(no, &request.released);
+            self.coherence.release(self.cx.now.instant, no, &request.released);
             self.cx.admit_change()?;
             self.overtaken.give_way(&mut self.cx, (no, &request.change), began)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
@@ -192,8 +192,8 @@ impl Rank {
             task.replay = None;
             return Err(Stop::Retry.into());
         }
-        // One that will be asked about shows nothing before its commit, and waits then. Or many would be asked one at a time.
-        let is_to_be_asked = task.terms.must_confirm && plan.remote.is_empty() && !outcome.is_refusal();
+        // One that may be asked about shows nothing before its commit, and waits then. Or many would be asked one at a time.
+        let is_to_be_asked = task.terms.may_be_asked() && plan.remote.is_empty() && !outcome.is_refusal();
         if replay.is_none() && !is_to_be_asked {
             self.callers.admit_reader(&mut self.cx, began, &plan)?;
         }

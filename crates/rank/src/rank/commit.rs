@@ -62,7 +62,8 @@ impl Rank {
                 {
                     callers.let_storer_pass(cx, (change, task.began), plan, is_recalled);
                 }
-                callers.admit(cx, (change, sessions.welcomed_conn(change.session)), task.began, plan)
+                let conn = sessions.welcomed_conn(change.session);
+                callers.admit((cx, coherence), (change, conn), task.began, plan)
             }
             _ => callers.give_way(cx, task.began, plan),
         }

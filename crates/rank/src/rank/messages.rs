@@ -259,7 +259,7 @@ impl Rank {
             }
             ToRank::Knows { census, parts } => background.note_known_parts(cx, (no, conn), census, parts),
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
-            ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
+            ToRank::Release(resources) => coherence.release_in_bulk(cx.now.instant, no, &resources),
             ToRank::HoldPages(_) if sessions.identity(no).is_some_and(|it| it.path.is_some()) => {
                 return Err(Violation("a confined client's claim to pages"));
             }

@@ -80,6 +80,9 @@ impl Rank {
         if matches!(task.query, Query::Manage(Manage::LastRecord)) {
             self.callers.admit_scan(&mut self.cx, began)?;
         }
+        if matches!(task.query, Query::Manage(Manage::LastRecord) | Query::Rows { .. }) {
+            self.coherence.looks.note_everything(None, self.cx.now.instant);
+        }
         if let Query::GetAttr { node, counts: false } = task.query
             && task.snapshot.is_none()
             && !matches!(answer, Answer::Error(_))

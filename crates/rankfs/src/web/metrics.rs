@@ -32,6 +32,7 @@ const TOTALS: &[Field] = &[
     }),
     ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
     ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
+    ("confirmations", "Questions whether a change is still wanted", |counters| counters.confirmations_total),
     ("evictions", "Sessions evicted", |counters| counters.evictions_total),
     ("deposits", "Deposits handed in for ranks that were late", |counters| counters.deposits_total),
     ("throttled", "Times that a change waited for the store to catch up", |counters| {

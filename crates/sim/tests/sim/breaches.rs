@@ -11,8 +11,8 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, kept_locks, loans, order, page_leases, programs, readers, shared_directories, snapshots, stops,
-    store_limits, unreachable, witnesses,
+    garbage, kept_locks, loans, looks, order, page_leases, programs, readers, shared_directories, snapshots,
+    stops, store_limits, unreachable, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -124,6 +124,37 @@ fn unbarred_readers() {
     let script =
         crate::callers::a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_since;
     is_noticed_by_script(Breach::UnbarredReaders, script);
+}
+
+#[test]
+fn uncounted_look() {
+    is_noticed_by_script(Breach::UncountedLook, looks::a_query_counts);
+    is_noticed_by_script(Breach::UncountedLook, looks::a_look_at_the_rank_that_had_the_rows_before_counts);
+}
+
+#[test]
+fn uncounted_cache() {
+    is_noticed_by_script(
+        Breach::UncountedCache,
+        looks::a_capability_counts_until_its_revoke_is_answered_or_lapses,
+    );
+    is_noticed_by_script(Breach::UncountedCache, looks::a_capability_counts_until_its_release);
+    is_noticed_by_script(Breach::UncountedCache, looks::a_lease_on_pages_counts_until_its_end);
+}
+
+#[test]
+fn uncounted_reader() {
+    is_noticed_by_script(Breach::UncountedReader, looks::the_board_counts);
+    is_noticed_by_script(Breach::UncountedReader, looks::a_release_that_a_reader_takes_counts);
+}
+
+#[test]
+fn uncounted_look_at_all() {
+    for script in
+        [looks::a_cache_counts_until_its_session_ends, looks::a_scan_counts, looks::a_snapshot_counts]
+    {
+        is_noticed_by_script(Breach::UncountedLookAtAll, script);
+    }
 }
 
 #[test]

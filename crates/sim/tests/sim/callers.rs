@@ -215,6 +215,13 @@ fn look(scene: &mut Scene, file: Handle) -> (bool, Option<(u64, u16)>) {
     (scene.exists(B, scene.dirs[0], "out"), attr)
 }
 
+/// For a client whose messages are held up. Another looks at the file meanwhile, so the rank will have to ask.
+fn begin_to_be_asked(scene: &mut Scene, client: ClientId, file: Handle, change: Change) -> CallId {
+    let call = scene.begin(client, change);
+    scene.by(C).read(Read::GetAttr { node: file }).expect("it is there");
+    call
+}
+
 /// Lets a client's held messages reach the rank, and the rank's question come back. Returns what holds the answer up.
 fn let_it_answer(scene: &mut Scene, client: ClientId, mute: FaultId) -> FaultId {
     let (node, holder) = (scene.clients[client], scene.server(0));
@@ -238,7 +245,11 @@ fn kill_client_and(answers: usize, is_mount: bool, kind: usize, keep: impl Fn(&m
     let (client, dir) = (add_mortal_client(&mut scene, file, is_mount), scene.dirs[0]);
     let (node, holder) = (scene.clients[client], scene.server(0));
     let mut mute = scene.block(node, &[holder]);
-    let call = scene.begin(client, [resize(file, 0), unlink(dir, "out"), chmod(file, 0)][kind].clone());
+    let change = [resize(file, 0), unlink(dir, "out"), chmod(file, 0)][kind].clone();
+    let call = match answers {
+        0 => scene.begin(client, change),
+        _ => begin_to_be_asked(&mut scene, client, file, change),
+    };
     for answer in 0..answers {
         if answer > 0 {
             look(&mut scene, file);
@@ -273,7 +284,7 @@ fn nor_what_a_snapshot_or_a_scan_has_seen() {
         let client = add_mortal_client(&mut scene, file, false);
         let (node, holder) = (scene.clients[client], scene.server(0));
         let mute = scene.block(node, &[holder]);
-        scene.begin(client, resize(file, 0));
+        begin_to_be_asked(&mut scene, client, file, resize(file, 0));
         let mute = let_it_answer(&mut scene, client, mute);
         scene.inflict(Fault::Pause(node));
         if is_scan {
@@ -299,8 +310,9 @@ fn a_change_does_not_make_the_answer_of_the_next_in_line_void() {
     let [second, first] = [(); 2].map(|()| add_mortal_client(&mut scene, file, false));
     (0..3).for_each(|_| scene.promptly(first, chmod(file, 0o755), seconds(5)));
     let (node, holder) = (scene.clients[first], scene.server(0));
-    let deaf = scene.block(holder, &[node]);
-    scene.begin(first, chmod(file, 0o750));
+    let (deaf, mute) = (scene.block(holder, &[node]), scene.block(node, &[holder]));
+    begin_to_be_asked(&mut scene, first, file, chmod(file, 0o750));
+    scene.lift(mute);
     scene.run_for(millis(10));
     scene.begin(second, chmod(file, 0o700));
     scene.run_for(millis(30));
@@ -339,7 +351,7 @@ fn scans_do_not_starve_a_slow_programs_removal() {
     let (client, dir) = (add_mortal_client(&mut scene, file, false), scene.dirs[0]);
     let (node, holder) = (scene.clients[client], scene.server(0));
     let mut mute = scene.block(node, &[holder]);
-    let call = scene.begin(client, unlink(dir, "out"));
+    let call = begin_to_be_asked(&mut scene, client, file, unlink(dir, "out"));
     for _answer in 0..5 {
         mute = let_it_answer(&mut scene, client, mute);
         scene.begin_scan(B, 0);
@@ -423,7 +435,7 @@ fn a_slow_mounts_removal_neither_starves_nor_holds_up_readers_for_long() {
     let (client, dir) = (add_mortal_client(&mut scene, file, true), scene.dirs[0]);
     let (node, holder) = (scene.clients[client], scene.server(0));
     let mut mute = scene.block(node, &[holder]);
-    let call = scene.begin(client, unlink(dir, "out"));
+    let call = begin_to_be_asked(&mut scene, client, file, unlink(dir, "out"));
     for _answer in 0..2 {
         mute = let_it_answer(&mut scene, client, mute);
         let began = scene.now();

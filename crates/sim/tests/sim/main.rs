@@ -31,6 +31,7 @@ mod health;
 mod kept_locks;
 mod linked_files;
 mod loans;
+mod looks;
 mod lost_history;
 mod monitors;
 mod order;

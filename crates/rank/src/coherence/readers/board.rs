@@ -18,6 +18,7 @@ use rankfs_proto::{Ino, Instant, Resource, ops::WholeDirectory};
 use super::grants::OwedGrants;
 use crate::coherence::{
     holders::Holders,
+    looks::ReadersLooks,
     table::{Padded, SHARDS, Table, shard_of},
 };
 
@@ -30,6 +31,9 @@ pub struct Board {
     /// Of sealed directories. They never change, so they are never withdrawn.
     pub pages: Arc<ReadyPages>,
     pub owed: Padded<OwedGrants>,
+    pub looks: ReadersLooks,
+    /// The latest that `open_until` has been. Only the rank uses it.
+    ever_open_until: Padded<AtomicU64>,
     /// Readers may answer queries that have arrived before this time.
     open_until: Padded<AtomicU64>,
     /// How many resources have something posted.
@@ -110,10 +114,22 @@ impl Sighting {
 
 impl Board {
     pub fn new(holders: Arc<Holders>) -> Board {
-        let (pages, owed, open_until, posted, posts, answered) = Default::default();
+        let (pages, owed, looks, ever_open_until, open_until, posted, posts, answered) = Default::default();
         let bytes = (0..SHARDS).map(|_| <_>::default()).collect();
         let withdrawals = (0..SHARDS).map(|_| <_>::default()).collect();
-        Board { holders, pages, owed, open_until, posted, posts, bytes, withdrawals, answered }
+        Board {
+            holders,
+            pages,
+            owed,
+            looks,
+            ever_open_until,
+            open_until,
+            posted,
+            posts,
+            bytes,
+            withdrawals,
+            answered,
+        }
     }
 
     pub fn is_open_at(&self, now: Instant) -> bool {
@@ -123,8 +139,14 @@ impl Board {
     pub fn open_until(&self, end: Instant) {
         // Every reader has this line in its cache, and most turns leave the time as it is.
         if self.open_until.0.load(Relaxed) != end.0 {
+            self.ever_open_until.0.fetch_max(end.0, Relaxed);
             self.open_until.0.store(end.0, SeqCst);
         }
+    }
+
+    /// The turn's time will not do for this: readers have gone on answering since it was taken.
+    fn note_withdrawn(&self, post: &Post) {
+        self.looks.note(post.first.resource(), Instant(self.ever_open_until.0.load(Relaxed)));
     }
 
     /// For a resource that is about to be read and leased, or withdrawn and revoked.
@@ -208,6 +230,7 @@ impl Board {
             self.withdrawals[shard].fetch_add(1, SeqCst);
             posts.remove(key)
         });
+        post.iter().for_each(|post| self.note_withdrawn(post));
         self.bytes[shard].fetch_sub(post.iter().flat_map(Post::items).map(Item::bytes).sum(), Relaxed);
         self.posted.0.fetch_sub(1, Relaxed);
     }
@@ -221,6 +244,7 @@ impl Board {
             self.withdrawals[shard].fetch_add(1, SeqCst);
             std::mem::take(posts)
         });
+        posts.values().for_each(|post| self.note_withdrawn(post));
         self.bytes[shard].store(0, Relaxed);
         self.posted.0.fetch_sub(posts.len(), Relaxed);
     }

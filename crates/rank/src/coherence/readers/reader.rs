@@ -159,7 +159,10 @@ impl SessionReader {
             return None;
         }
         let pass = self.pass.lock();
-        self.board.holders.release(&pass.as_ref().filter(|pass| now < pass.until)?.holder, resources);
+        let pass = pass.as_ref().filter(|pass| now < pass.until)?;
+        // First, so that a change finds either the capability or the look.
+        resources.iter().for_each(|&resource| self.board.looks.note(resource, now));
+        self.board.holders.release(&pass.holder, resources);
         Some(Reading::Done(Vec::new()))
     }
 }
