@@ -1,5 +1,5 @@
-//! Calls run on their callers' threads, which also write to the sockets. A few threads read the sockets of all
-//! of a process's clients, so a call that reaches a rank has one hand-off, for its reply.
+//! Calls run on their callers' threads, which also write to the sockets. A caller reads its own reply if that comes soon.
+//! Otherwise a few threads read the sockets of all of a process's clients, and hand it over.
 
 use std::{
     cell::Cell,
@@ -26,7 +26,7 @@ const CORES_PER_READER: usize = 4;
 const MAX_READERS: usize = 8;
 /// More than its runtime opens.
 const DESCRIPTORS_PER_THREAD: usize = 5;
-/// Enough for a rank nearby to answer.
+/// For a reply that another thread reads. It is enough for a rank nearby to answer.
 const LONGEST_SPIN: Duration = Duration::from_micros(150);
 /// A call that ends within this need not find out which signals it may let through.
 const LONGEST_DEFERRAL: Duration = Duration::from_millis(50);
@@ -109,8 +109,8 @@ fn run_here<T>(call: impl Future<Output = T>, deferral: &Deferral) -> T {
         make_thread_variables(background);
     }
     let (_context, mut call) = (background.enter(), pin!(call));
-    let mut look = || call.as_mut().now_or_never();
-    let quick = look().or_else(|| REPLIES.with(|replies| replies.spin(look)));
+    let quick = rankfs_net::await_here(call.as_mut(), || false)
+        .or_else(|| REPLIES.with(|replies| replies.spin(|| call.as_mut().now_or_never())));
     quick.or_else(|| background.block_on(timeout(LONGEST_DEFERRAL, call.as_mut())).ok()).unwrap_or_else(
         || {
             // Any step may start a thread.

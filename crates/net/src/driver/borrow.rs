@@ -35,6 +35,11 @@ thread_local! {
     static WAITER: (Arc<Woken>, Spinner) = (Arc::default(), Spinner::new(LONGEST_WAIT).with_lost_core(LOST_CORE));
 }
 
+pub fn prepare_thread() {
+    LAST_USED.with(|_| ());
+    WAITER.with(|_| ());
+}
+
 #[derive(Default)]
 struct Woken(AtomicBool);
 

@@ -38,7 +38,8 @@ thread_local! {
     static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-pub fn prepare_to_send() {
+pub fn prepare_thread() {
+    RECEIVED.with(|_| ());
     PLAIN.with(|_| ());
     SEALED.with(|_| ());
 }

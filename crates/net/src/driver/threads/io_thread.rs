@@ -33,7 +33,7 @@ use super::{
 use crate::{
     clock,
     driver::{
-        borrow::{Borrowed, Used},
+        borrow::{self, Borrowed, Used},
         link::Link,
     },
 };
@@ -83,7 +83,8 @@ thread_local! {
 /// Makes now all the variables of this thread that a call through a driver can need.
 pub fn prepare_caller() {
     OWN.with(|_| ());
-    crate::transport::wire::prepare_to_send();
+    borrow::prepare_thread();
+    crate::transport::wire::prepare_thread();
 }
 
 fn with_own<R>(act: impl FnOnce(&mut Local) -> R) -> Option<R> {
