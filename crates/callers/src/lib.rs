@@ -64,7 +64,7 @@ pub use self::{
     states::{
         Activity, dumps_core, exits_in_failure, has_lost_its_first_thread, is_a_ring_worker, is_dying,
         is_exiting, is_runnable, is_surely_childless, last_core, read_stat, runs_a_program, ticks_used,
-        writes_for_the_kernel,
+        waits_for_a_page, writes_for_the_kernel,
     },
     transfers::{MAX_TRANSFER_BYTES, Mapping, Transfer, parse_mapping, read_shared_mappings},
 };

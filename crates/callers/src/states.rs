@@ -126,6 +126,12 @@ pub fn is_runnable(pid: u32) -> Known<bool> {
     Ok(field(&read(pid, "status")?, "State:").starts_with('R'))
 }
 
+/// Whether one of the mount's own threads is asleep until a page is unlocked.
+pub fn waits_for_a_page(thread: u32) -> Known<bool> {
+    let place = read(thread, "wchan")?;
+    Ok(["folio_wait_bit", "wait_on_page_bit"].iter().any(|function| place.starts_with(function)))
+}
+
 pub enum Activity {
     /// It has a core, or wants one. `ran` is zero on a kernel that does not count it.
     Runnable { sleeps: u64, ran: Duration },

@@ -5,7 +5,7 @@
 use std::{
     ops::Range,
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rankfs_fuse::{INodeNo, Notifier};
@@ -16,6 +16,8 @@ use crate::callers;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const LOOKS_AT_A_SLEEPER: u32 = 3;
+/// Enough for a thread to wake and reach the page. A timer's shortest sleep is several times as long.
+const WATCHED_FOR: Duration = Duration::from_micros(300);
 
 /// It goes on if this is dropped.
 pub(super) struct Notice {
@@ -34,11 +36,24 @@ impl Notice {
         })
     }
 
-    /// The kernel has at least this size by the time that the notice is done or asleep. It also discards the attributes that
-    /// it has asked for.
-    pub fn raise_size(kernel: &Kernel, id: INodeNo, size: u64) -> Notice {
-        let notifier = kernel.waiting_notifier();
-        Notice::send(move || notifier.into_iter().for_each(|notifier| notifier.begin_to_store(id, size - 1)))
+    /// Returns once the kernel has at least this size. It also discards the attributes that it has asked for.
+    ///
+    /// The kernel takes the size first, and then waits for the last page, which the fill that asks for this has often locked.
+    pub async fn raise_size(kernel: &Kernel, id: INodeNo, size: u64) {
+        let (notifier, began) = (kernel.waiting_notifier(), Instant::now());
+        let notice = Notice::send(move || {
+            notifier.into_iter().for_each(|notifier| notifier.begin_to_store(id, size - 1))
+        });
+        while began.elapsed() < WATCHED_FOR {
+            let waits = |&thread| callers::waits_for_a_page(thread) == Ok(true);
+            if notice.sending.is_finished() || notice.thread.get().is_some_and(waits) {
+                return;
+            }
+            // The notice's thread may have been woken on this very core.
+            std::thread::yield_now();
+            tokio::task::yield_now().await;
+        }
+        notice.done_or_blocked(|| false).await
     }
 
     fn send(send: impl FnOnce() + Send + 'static) -> Notice {

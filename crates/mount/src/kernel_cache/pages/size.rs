@@ -289,7 +289,7 @@ impl Pages {
         let (pages, counted) = (self.clone(), self.uncount(|state| &mut state.size.raises));
         // In a task, since the notice goes on if the caller is killed.
         let raising = tokio::spawn(async move {
-            Notice::raise_size(pages.kernel(), pages.id, size).done_or_blocked(|| false).await;
+            Notice::raise_size(pages.kernel(), pages.id, size).await;
             pages.with(|state| state.size.least = state.size.least.max(size.min(state.size.end)));
             drop(counted);
         });
