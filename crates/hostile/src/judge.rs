@@ -50,6 +50,7 @@ impl Judge {
             | Query::Sealed { dir: ino, .. }
             | Query::ReadLink { node: ino }
             | Query::Pages { file: ino, .. }
+            | Query::Turn { file: ino, .. }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::Quotas { node: ino }

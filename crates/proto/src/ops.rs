@@ -168,6 +168,12 @@ pub enum Query {
     ReachShadows {
         dir: Ino,
     },
+    /// Asks that other sessions' changes of the file's contents wait for a moment, so that a reader can reach its end. The rank
+    /// may shorten or ignore that. It is answered with no `Names`.
+    Turn {
+        file: Ino,
+        length: std::time::Duration,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -432,6 +438,7 @@ impl Query {
             | QueueForLock { file, .. }
             | AwaitLock { file, .. }
             | Pages { file, .. }
+            | Turn { file, .. }
             | ResumeProgram { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),

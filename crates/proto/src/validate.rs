@@ -188,6 +188,7 @@ impl Query {
             | Query::Directory { .. }
             | Query::ReadLink { .. }
             | Query::Pages { .. }
+            | Query::Turn { .. }
             | Query::ListXattrs { .. }
             | Query::Quotas { .. }
             | Query::IsSealed { .. }

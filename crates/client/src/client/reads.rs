@@ -119,6 +119,18 @@ impl Client {
         read!(self, caller, Read::Raw { rank, query }, Raw)
     }
 
+    /// See [`Query::Turn`].
+    pub(crate) async fn ask_for_turn(
+        &self,
+        caller: &Caller,
+        file: Handle,
+        length: Duration,
+    ) -> Result<Answer> {
+        let (rank, query) =
+            (self.machine(|machine| machine.rank_of(file)), Query::Turn { file: file.ino, length });
+        read!(self, caller, Read::Raw { rank, query }, Raw)
+    }
+
     pub async fn parent(&self, caller: &Caller, dir: Handle) -> Result<Entry> {
         read!(self, caller, Read::Parent { dir }, Entry)
     }

@@ -4,6 +4,7 @@
 //! it, which is what to do when its caller has been killed.
 
 mod atimes;
+mod chase;
 mod directory;
 mod holes;
 mod inode;

@@ -1,11 +1,12 @@
 //! What a descriptor stands for.
 
-use std::{future::ready, ops::Range, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
 
-use super::{Result, holes::Survey, inode::Inode, locks::Locker, programs::Run};
+use super::{Result, chase::Chase, holes::Survey, inode::Inode, locks::Locker, programs::Run};
 use crate::{
     Client, Held, StatFs,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
@@ -17,6 +18,7 @@ pub struct File {
     pub(super) caller: Caller,
     pub(super) locker: Locker,
     pub(super) survey: Survey,
+    chase: Mutex<Chase>,
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
@@ -33,6 +35,7 @@ impl File {
             caller,
             locker: Locker::default(),
             survey: Survey::default(),
+            chase: Mutex::default(),
             opening,
             writing,
             program: None,
@@ -91,6 +94,18 @@ impl File {
 
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let began = Instant::now();
+        let bytes = self.read_chunks(offset, length).await?;
+        let end = (bytes.len() < length).then(|| offset + bytes.len() as u64);
+        if bytes.is_empty() {
+            self.chase.lock().end();
+        } else if let Some(turn) = { self.chase.lock().note_read(began, Instant::now(), end) } {
+            _ = self.client().ask_for_turn(&self.caller, self.handle(), turn).await;
+        }
+        Ok(bytes)
+    }
+
+    async fn read_chunks(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut parts, mut done) = (Vec::new(), 0);
         loop {
             let (offset, wanted) =

@@ -68,6 +68,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::ResumeProgram { file: node, .. }
         | Query::Extents { file: node, .. }
         | Query::Pages { file: node, .. }
+        | Query::Turn { file: node, .. }
         | Query::AwaitLock { file: node, .. }
         | Query::QueueForLock { file: node, .. }
         | Query::TestOtherClients { file: node, .. }

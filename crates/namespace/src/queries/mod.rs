@@ -58,6 +58,7 @@ pub fn run(view: &mut View, ready: &ReadyPages, reader: &Reader, query: &Query) 
         Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
         Query::Pages { file, .. } => attributes::getattr(view, *file, false),
+        Query::Turn { file, .. } => view.home(*file).map(|_| Answer::Names(Vec::new())),
         Query::ReadLink { node } => contents::readlink(view, *node),
         Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
         Query::Layouts { files } => contents::layouts(view, reader, files),

@@ -1,9 +1,10 @@
-//! Lets a writer through a file that keeps changing.
+//! Lets a writer through a file that keeps changing, and a reader reach its end.
 //!
 //! A change of contents names the version that it is meant for, so that a killed job's cannot land on its rerun's. If
 //! others have changed the file since, it is refused and sent again. So a few appenders could keep a log from ever being
 //! truncated. When one session has been refused several times in a row, the others wait a moment for its next try.
 //! Each such turn is followed by as long again with none, since a client can be refused on purpose.
+//! A reader asks for its turn, on the same terms.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -27,6 +28,8 @@ const TURN: Duration = Duration::from_millis(200);
 const MAX_DOUBLINGS: u32 = 5;
 /// However often others are refused, a change waits no longer than this for their turns.
 const LONGEST_WAIT: Duration = TURN.saturating_mul(2 << MAX_DOUBLINGS);
+/// Writers wait for all of it, and no job is to wait long for a reader.
+const LONGEST_TURN_OF_A_READER: Duration = Duration::from_secs(1);
 /// Long enough for another try behind a slow store.
 const REMEMBERED_FOR: Duration = Duration::from_secs(20);
 const MAX_FILES: usize = 4096;
@@ -76,11 +79,8 @@ impl Overtaken {
             }
             return;
         }
-        if self.0.len() >= MAX_FILES {
-            self.0.retain(|_, loser| now < loser.next_turn_from());
-        }
-        let loser =
-            self.0.entry(file).or_insert(Loser { session, refusals: 0, refused: (seq, now), turn: now..now });
+        self.make_room(now);
+        let loser = self.loser_at(file, session, now);
         if loser.refusals == 0 || now >= loser.refused.1 + REMEMBERED_FOR {
             (loser.session, loser.refusals) = (session, 0);
         }
@@ -92,6 +92,29 @@ impl Overtaken {
         if earns_a_turn {
             loser.turn = now..now + loser.length_of_turn();
         }
+    }
+
+    pub fn give_reader_a_turn(&mut self, now: Instant, session: SessionNo, file: Ino, length: Duration) {
+        self.make_room(now);
+        if self.0.len() >= MAX_FILES {
+            return;
+        }
+        let last = self.loser_at(file, session, now);
+        let is_writer_next = last.refusals > 0 && now < last.refused.1 + REMEMBERED_FOR;
+        if now >= last.next_turn_from() && !is_writer_next {
+            (last.session, last.refusals) = (session, 0);
+            last.turn = now..now + length.min(LONGEST_TURN_OF_A_READER);
+        }
+    }
+
+    fn make_room(&mut self, now: Instant) {
+        if self.0.len() >= MAX_FILES {
+            self.0.retain(|_, loser| now < loser.next_turn_from());
+        }
+    }
+
+    fn loser_at(&mut self, file: Ino, session: SessionNo, now: Instant) -> &mut Loser {
+        self.0.entry(file).or_insert(Loser { session, refusals: 0, refused: (0, now), turn: now..now })
     }
 
     /// Waits if it is another session's turn at this file.

@@ -96,6 +96,10 @@ impl Rank {
             answer = Answer::Error(doubt);
         }
         let cx = &mut self.cx;
+        if let (&Query::Turn { file, length }, Answer::Names(_), None) = (&task.query, &answer, task.snapshot)
+        {
+            self.overtaken.give_reader_a_turn(cx.now.instant, task.session, file, length);
+        }
         if let (&Query::ResumeProgram { file, how }, Answer::Resumed(version)) = (&task.query, &answer) {
             self.programs.note_request(cx, task.session, (file, how), version.is_some());
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rankfs_client::machine::{Call, ClientMachine, Read};
 use rankfs_proto::{
     Caller, Errno, Handle, Kind,
-    ops::{Change, Outcome, SetAttr},
+    ops::{Change, Outcome, Query, SetAttr},
 };
 use rankfs_sim::{
     check::history::ClientId,
@@ -39,6 +39,21 @@ fn others_wait_for_a_writer_that_keeps_being_refused_but_not_for_long() {
         }
         cluster.run_for(seconds(1));
         assert!(cluster.history.records[waiting].is_finished());
+    }
+}
+
+#[test]
+fn writers_wait_for_a_reader_for_a_second_at_most_and_half_of_the_time() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    let node = scene.by(B).make(dir, "log", Kind::File);
+    for is_turn in [true, false] {
+        let query = Query::Turn { file: node.ino, length: Duration::MAX };
+        scene.by(A).read(Read::Raw { rank: 0, query }).unwrap();
+        let began = scene.now();
+        scene.by(B).change(Change::SetAttr { node, set: SetAttr { size: Some(1), ..SetAttr::default() } });
+        let expected = if is_turn { millis(900)..millis(1300) } else { millis(0)..millis(100) };
+        assert!(expected.contains(&(scene.now() - began)), "it took {:?}", scene.now() - began);
     }
 }
 
