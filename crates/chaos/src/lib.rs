@@ -41,6 +41,9 @@ enum Part {
         history: PathBuf,
         #[command(flatten)]
         load: run::LoadArgs,
+        /// End sooner than --seconds, when standard input ends
+        #[arg(long)]
+        until_stdin_ends: bool,
     },
     /// End a history with an audit of the cluster that --cluster names, on the machine that ran the load
     Audit { history: PathBuf },
@@ -60,7 +63,9 @@ pub fn run(args: Args, cluster: Option<&Path>) -> Result<()> {
     let named = || cluster.context("name a running cluster with --cluster");
     match args.part {
         None => until_stopped(run::whole(&args.run, cluster, &args.report)),
-        Some(Part::Load { history, load }) => until_stopped(run::load_only(&load, named()?, &history)),
+        Some(Part::Load { history, load, until_stdin_ends }) => {
+            until_stopped(run::load_only(&load, named()?, &history, until_stdin_ends))
+        }
         Some(Part::Audit { history }) => block_on(load::audit(named()?, &history)),
         Some(Part::Check { history }) => report::judge(&history, &args.report),
         Some(Part::Hostile(attack)) => until_stopped(hostile::run(&attack)),

@@ -119,16 +119,25 @@ pub async fn whole(args: &Args, cluster: Option<&Path>, report: &report::Args) -
 
 async fn on_given_cluster(args: &Args, cluster: &Path, history: &Path) -> Result<()> {
     eprintln!("Skipping every fault, since the cluster is not the run's own");
-    load_only(&args.load, cluster, history).await?;
+    load_only(&args.load, cluster, history, false).await?;
     load::audit(cluster, history).await
 }
 
-pub async fn load_only(args: &LoadArgs, cluster: &Path, history: &Path) -> Result<()> {
+pub async fn load_only(
+    args: &LoadArgs,
+    cluster: &Path,
+    history: &Path,
+    until_stdin_ends: bool,
+) -> Result<()> {
     let ranks = Admin::open(cluster)?.status().await?.ranks.len();
     ensure!(ranks > 0, "the cluster has no ranks yet: see `rankfs status`");
     let (load, history) = (Load::new(args, ranks as u16), path::absolute(history)?);
     let (clients, recorder) = load.start(cluster, &history, &history, BTreeMap::new()).await?;
-    sleep(load.time).await;
+    let end_of_input = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+    tokio::select! {
+        () = sleep(load.time) => {}
+        _ = end_of_input, if until_stdin_ends => {}
+    }
     clients.finish(&recorder).await;
     Ok(())
 }
