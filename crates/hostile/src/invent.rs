@@ -432,7 +432,10 @@ impl Inventor {
         let extents: Vec<_> = extents.collect();
         let (version, size) = (self.number(), self.number());
         let (kind, extents) = match self.rng.random_range(0..6) {
-            0 => (WriteKind::Append, extents),
+            0 => {
+                let kinds = [WriteKind::Append, WriteKind::AppendAndLease, WriteKind::AppendIfAlone];
+                (kinds[size as usize % kinds.len()].clone(), extents)
+            }
             1 => (WriteKind::Erase(version..size), Vec::new()),
             2 => (WriteKind::Compact { read: extents.iter().take(8).cloned().collect() }, extents),
             _ if extents.is_empty() => (WriteKind::Begin, extents),

@@ -51,6 +51,7 @@ impl Judge {
             | Query::ReadLink { node: ino }
             | Query::Pages { file: ino, .. }
             | Query::Turn { file: ino, .. }
+            | Query::RecallLog { file: ino }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::Quotas { node: ino }

@@ -10,6 +10,7 @@ mod deposits;
 mod early_votes;
 mod fencing;
 mod last_renewal;
+mod logs;
 mod programs;
 mod witnesses;
 

@@ -149,6 +149,7 @@ impl Mount {
             shared.client.make_synchronous();
         }
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
+        tokio::spawn(Shared::vouch_for_writers(Arc::downgrade(&shared)));
         tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
         if callers::has_a_private_pid_namespace() && !shared.sealed.kernel_decides {
             tracing::info!("{}", outsiders::REFUSAL);

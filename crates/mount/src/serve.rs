@@ -85,7 +85,7 @@ pub struct Shared {
     pub recent_groups: RecentGroups,
     /// Whom to tell that the mount is ending. It drops what it is sent once all changes are safe.
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
-    kills: Kills,
+    pub kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: Threads,
 }

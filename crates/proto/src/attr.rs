@@ -46,7 +46,7 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`] or [`SUPERSEDED`]. A directory
+    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`], [`SUPERSEDED`] or [`LOG`]. A directory
     /// has [when it was moved](Core::moved_at) here.
     pub rdev: u32,
     /// Zero for a directory.
@@ -71,10 +71,22 @@ pub const EXPIRED: u32 = u32::MAX - 1;
 pub const SUPERSEDED: u32 = u32::MAX - 2;
 /// Marks a symbolic link of root's that [a user has put](Core::is_planted_by) where root's commands would trust it.
 pub const PLANTED: u32 = u32::MAX - 3;
+/// Marks a [log](Core::is_log).
+pub const LOG: u32 = u32::MAX - 4;
 
 impl Core {
     pub fn is_executable_file(&self) -> bool {
         self.kind == Kind::File && self.mode & 0o111 != 0
+    }
+
+    /// Whether one client has taken a lease to buffer its appends, and no other has changed the contents since. The lease may
+    /// have ended. The mark is in the core so that an opening of any other file need not ask.
+    pub fn is_log(&self) -> bool {
+        (self.kind, self.rdev) == (Kind::File, LOG)
+    }
+
+    pub fn has_set_id(&self) -> bool {
+        self.mode & (SET_UID | SET_GID) != 0
     }
 
     pub fn is_expired(&self) -> bool {

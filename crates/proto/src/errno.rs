@@ -81,4 +81,7 @@ pub enum Errno {
     Deadlock = 35,
     #[error("nothing was changed: repeat the call")]
     Interrupted = 4,
+    /// Only the client's machine for contents ever sees this.
+    #[error("another client has changed the log")]
+    Overtaken = 78,
 }

@@ -174,6 +174,11 @@ pub enum Query {
         file: Ino,
         length: std::time::Duration,
     },
+    /// For an opening for writing. It recalls any other client's lease on this [log](Core::is_log), and is then answered as
+    /// `GetAttr` is, without the counts.
+    RecallLog {
+        file: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -439,6 +444,7 @@ impl Query {
             | AwaitLock { file, .. }
             | Pages { file, .. }
             | Turn { file, .. }
+            | RecallLog { file }
             | ResumeProgram { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
@@ -694,6 +700,12 @@ pub enum WriteKind {
     Begin,
     /// Like `Place`, but only these ranges have changed, which are sorted and apart. The other bytes are copies of what the file had.
     Rewrite { changed: Vec<Range<u64>> },
+    /// An `Append` that makes the file its client's [log](Core::is_log). If the outcome shows that, and the file is at the rank
+    /// that answers, the session has a lease on it.
+    AppendAndLease,
+    /// An `Append` of lines that were acknowledged under that lease. It fails with `Overtaken` unless the file is still its
+    /// client's log.
+    AppendIfAlone,
 }
 
 /// What a writer knew of its file. Another client that has changed the same bytes since, or truncated them away, has *overtaken* it.

@@ -99,6 +99,12 @@ pub enum Breach {
     NoReplay,
     /// A change does not revoke capabilities.
     NoRevoke,
+    /// Nobody waits for the lines that another client has buffered for its log.
+    UnrecalledLog,
+    /// A rank appends those lines although another client has changed the file.
+    LinesAfterARerun,
+    /// A client does not tell a successor of its leases on logs.
+    UnclaimedLog,
     /// A client reads its cache after its lease has ended.
     EndlessCacheLease,
     /// What a client has lent on from its cache outlasts the lease.

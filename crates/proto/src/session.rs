@@ -47,6 +47,8 @@ pub const MAX_CARRIED_BYTES: usize = 32 << 10;
 pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
+/// Nor more leases on logs than this.
+pub const MAX_LOG_LEASES: usize = 4096;
 
 /// The most inodes that one question of a census names.
 pub const MAX_CANDIDATES: usize = 4 << 10;
@@ -352,6 +354,13 @@ pub enum ToRank {
     RangesDropped(Ino, RecallNo),
     /// The pages of this recall can go only after a write-back, which may be waiting for the recaller. So changes may pass them.
     MayPass(Ino, RecallNo),
+    /// Claims the lease on a log that the client had on its last connection. A `ReleaseLog` follows, unasked.
+    HoldLog {
+        file: Ino,
+        token: Option<OpenToken>,
+    },
+    /// The lines that were buffered under the lease have been committed, and no more will be buffered.
+    ReleaseLog(Ino),
 }
 
 /// Tells a recall from the others that one holder of a rank has made.
@@ -510,6 +519,11 @@ pub enum ToClient {
     },
     /// This request for a writer's lock has been granted, and its reply will follow once that is durable.
     MayWriteProgram(RequestId),
+    /// Somebody waits for `ReleaseLog`. Unless the file only `is_moving`, it has another writer from now on.
+    RecallLog {
+        file: Ino,
+        is_moving: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ impl ToRank {
             ToRank::ReleasePages(_) | ToRank::KeepOnlySize(_) => Ok(0),
             ToRank::RangesDropped(..) | ToRank::MayPass(..) => Ok(0),
             ToRank::MayStore { .. } | ToRank::RecallMayLapse(_) => Ok(0),
+            ToRank::HoldLog { .. } | ToRank::ReleaseLog(_) => Ok(0),
             ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
             ToRank::HoldingByTokens { open, tokens, .. } => Ok(at_most(open, MAX_CANDIDATES, Errno::TooBig)?
                 + at_most(tokens, MAX_CANDIDATES, Errno::TooBig)?),
@@ -189,6 +190,7 @@ impl Query {
             | Query::ReadLink { .. }
             | Query::Pages { .. }
             | Query::Turn { .. }
+            | Query::RecallLog { .. }
             | Query::ListXattrs { .. }
             | Query::Quotas { .. }
             | Query::IsSealed { .. }

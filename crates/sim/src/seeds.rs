@@ -82,7 +82,7 @@ pub fn catch<T>(run: impl FnOnce() -> T) -> Result<T, String> {
 
 pub fn run_one(seed: u64, jobs: Jobs, trace: Trace) -> Result<Tally, String> {
     let run = || match jobs {
-        Jobs::Contents => contents::run(seed, trace),
+        Jobs::Contents | Jobs::Logs => contents::run(seed, jobs, trace),
         Jobs::Quotas => quotas::run(seed, trace),
         Jobs::Sealing => sealing::run(seed, trace),
         _ => random::run(seed, jobs, trace),

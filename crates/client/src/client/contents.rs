@@ -5,10 +5,11 @@ use std::sync::{Arc, Weak};
 use rankfs_net::{PerProcess, Threads};
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Client, Inner};
 use crate::{
+    Read, Value,
     contents::{Contents, Done, Op, OpId, OpeningId, Output, Settings, Transfer},
     machine::{ClientMachine, Out, Payer},
 };
@@ -24,6 +25,8 @@ pub(super) struct ContentsShell {
     client: Weak<Inner>,
     /// Where the client's sockets are served.
     runtime: tokio::runtime::Handle,
+    /// Whom to ask whether the writers of overtaken lines live.
+    doubts: Option<mpsc::UnboundedSender<(Ino, Vec<u32>)>>,
 }
 
 struct OpenOp {
@@ -58,6 +61,7 @@ impl Default for ContentsShell {
             waiters: FxHashMap::default(),
             client: Weak::new(),
             runtime: tokio::runtime::Handle::current(),
+            doubts: None,
         }
     }
 }
@@ -84,6 +88,9 @@ impl ContentsShell {
                     runtime.spawn(run(self.client.clone(), transfer));
                 }
             }
+        }
+        while let Some(doubt) = self.machine.next_doubt() {
+            self.doubts.iter().for_each(|owner| _ = owner.send(doubt.clone()));
         }
         wake
     }
@@ -123,6 +130,32 @@ impl Client {
             }
             opening
         })
+    }
+
+    /// Gives each file whose lines have been overtaken, with their processes. Those wait until the owner has [vouched](Self::vouch).
+    pub fn doubted_writers(&self) -> mpsc::UnboundedReceiver<(Ino, Vec<u32>)> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.0.driver.read(|shell, _| {
+            shell.contents.doubts = Some(sender);
+            shell.contents.machine.refer_doubts();
+        });
+        receiver
+    }
+
+    /// See [`Contents::vouch`].
+    pub fn vouch(&self, file: Ino, killed: &[u32]) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.vouch(file, killed));
+    }
+
+    /// For an opening for writing, which has found the file like this. Returns it as it is with any other client's buffered lines.
+    pub(crate) async fn recall_log(&self, caller: &Caller, file: Handle, core: Core) -> crate::Result<Core> {
+        if !(core.is_log() && self.contents(|contents| contents.must_recall_log(file.ino, &core))) {
+            return Ok(core);
+        }
+        match self.read(caller, Read::RecallLog { file }).await? {
+            Value::Core(core) => Ok(core),
+            _ => Err(Errno::Io.into()),
+        }
     }
 
     pub(crate) fn confirm_open(&self, opening: OpeningId) {

@@ -12,6 +12,7 @@ use super::{
     backlog::{Backlog, Commit},
     compaction::Compactor,
     full::Hold,
+    logs::Log,
     shares::Share,
 };
 use crate::Ticket;
@@ -24,6 +25,7 @@ pub struct File {
     pub handle: Handle,
     pub openings: BTreeSet<OpeningId>,
     pub backlog: Backlog,
+    pub log: Log,
     /// If a full store has refused a part of the backlog.
     pub hold: Option<Hold>,
     /// It had no name at the last look, which is made only for a hold or a stall.
@@ -100,6 +102,7 @@ impl File {
             handle,
             openings: BTreeSet::new(),
             backlog,
+            log: Log::default(),
             hold: None,
             is_removed: false,
             lacks_stores: false,
@@ -277,6 +280,8 @@ pub struct Opening {
     pub unheard: Option<Errno>,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
     pub has_begun: bool,
+    /// Where the last of its appends that have been committed ends.
+    pub appended_to: Option<u64>,
     pub read_ahead: super::reads::ReadAhead,
 }
 

@@ -118,6 +118,7 @@ impl Files {
         }
         // A truncation takes the lock itself.
         if access.write && !access.truncate {
+            core = self.0.client.recall_log(caller, handle, core).await?;
             self.begin_writing(handle, &core).await?;
         } else if access.execute {
             file.program = self.begin_running(caller, handle, &core).await?;

@@ -132,19 +132,25 @@ impl File {
         Ok(())
     }
 
-    /// Writes at wherever the end of the file is at the commit, so appenders on different machines
-    /// never overwrite each other. Up to 16 MiB stay together. It returns after that commit, with the offset
-    /// after its last byte, if it has any.
-    pub async fn append(&self, data: &[u8]) -> Result<Option<u64>> {
-        let mut end = None;
+    /// Writes at wherever the end of the file is at the commit, so appenders on different machines never overwrite each other.
+    /// Up to 16 MiB stay together. It returns after that commit, unless the file is this client's own log.
+    pub async fn append(&self, data: &[u8]) -> Result<()> {
         for part in data.chunks(Settings::default().max_write()) {
-            let (caller, data) = (self.caller.clone(), Bytes::copy_from_slice(part));
-            if let Done::EndsAt(at) = self.perform(Op::Append { opening: self.opening, caller, data }).await?
-            {
-                end = Some(at);
-            }
+            self.append_before_close(&self.caller, Bytes::copy_from_slice(part)).await?;
         }
-        Ok(end)
+        Ok(())
+    }
+
+    /// One such append, with no copy, by a writer that is sure to close the file.
+    pub async fn append_before_close(&self, writer: &Caller, data: Bytes) -> Result<()> {
+        self.run(Op::Append { opening: self.opening, caller: writer.clone(), data, may_be_buffered: true })
+            .await
+    }
+
+    /// The offset after the last byte that this opening has appended. Only a commit tells that.
+    pub async fn end_of_appends(&self) -> Result<Option<u64>> {
+        self.client().perform_if_written(self.handle().ino, Op::Commit { file: self.handle().ino }).await?;
+        Ok(self.client().contents(|contents| contents.end_of_appends(self.opening)))
     }
 
     /// One write of up to 16 MiB, with no copy. Without an offset it appends. `writer` is whoever has the descriptor
@@ -155,7 +161,7 @@ impl File {
         match offset {
             Some(_) => self.run(Op::Write { opening, caller, offset, data }).await,
             // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
-            None => self.run(Op::Append { opening, caller, data }).await,
+            None => self.run(Op::Append { opening, caller, data, may_be_buffered: false }).await,
         }
     }
 

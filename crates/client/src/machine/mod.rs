@@ -10,6 +10,7 @@
 //! | `loans` | what a mount has lent on from the cache to its kernel |
 //! | `watches` | which of a mount's open files the cache shows to be unchanged |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
+//! | `logs` | leases under which appends are buffered |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
@@ -45,6 +46,7 @@ mod kept_locks;
 mod link;
 mod loans;
 mod locks;
+mod logs;
 mod lulls;
 mod meter;
 mod monitors;
@@ -85,6 +87,7 @@ pub use cache::Receipt;
 pub use call::*;
 pub use loans::Loan;
 pub use locks::{Inquiry, LockNews};
+pub use logs::LogRecall;
 pub use meter::{Pause, Payer};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
@@ -96,6 +99,7 @@ use rankfs_proto::{
     time::CACHE_LEASE,
     token::OpenToken,
 };
+pub(crate) use recent::Recent;
 use rustc_hash::FxHashMap;
 pub use watches::WatchReview;
 
@@ -548,6 +552,7 @@ impl ClientMachine {
             ToClient::RecallRanges(file, recall) => self.on_recall(rank, file, Some(recall)),
             ToClient::Passed(file, no) => _ = self.env.pages.passed.insert((file, rank, no)),
             ToClient::PassedAreGone(file, no) => _ = self.env.pages.passed.remove(&(file, rank, no)),
+            ToClient::RecallLog { file, is_moving } => self.on_log_recall(rank, file, is_moving),
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),

@@ -410,7 +410,7 @@ impl ClientMachine {
         self.tell_lessor(rank, ToRank::ReleasePages(file));
     }
 
-    fn tell_lessor(&mut self, rank: RankId, message: ToRank) {
+    pub(super) fn tell_lessor(&mut self, rank: RankId, message: ToRank) {
         if let Some(session) = self.sessions.get(&rank) {
             session.link.send(message, &mut self.env);
         }

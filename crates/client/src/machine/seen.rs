@@ -55,6 +55,7 @@ impl Seen {
             | Passed(..)
             | PassedAreGone(..)
             | RecallSize(_)
+            | RecallLog { .. }
             | SizeUnleased(_)
             | PagesRefused(_) => {}
             Outline { .. } | Candidates(_) | Census(_) | WriterCensus(_) | MoreWriters { .. } => {}

@@ -96,7 +96,10 @@ impl Order {
     }
 
     pub fn appends(&self) -> bool {
-        matches!(self.change, Change::Write { write: Write { kind: WriteKind::Append, .. }, .. })
+        matches!(
+            self.change,
+            Change::Write { write: Write { kind: WriteKind::Append | WriteKind::AppendAndLease, .. }, .. }
+        )
     }
 
     /// Whether it can take a name or bytes away, or replace an attribute.

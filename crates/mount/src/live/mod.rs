@@ -11,6 +11,7 @@ mod held_stores;
 mod holes;
 mod judging;
 pub mod locks;
+mod logs;
 mod mappings;
 mod moves;
 mod names;

@@ -69,6 +69,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::Extents { file: node, .. }
         | Query::Pages { file: node, .. }
         | Query::Turn { file: node, .. }
+        | Query::RecallLog { file: node }
         | Query::AwaitLock { file: node, .. }
         | Query::QueueForLock { file: node, .. }
         | Query::TestOtherClients { file: node, .. }

@@ -4,6 +4,7 @@ mod acl;
 mod blocks;
 mod link;
 mod lock;
+mod logs;
 mod make;
 mod placement;
 pub mod programs;

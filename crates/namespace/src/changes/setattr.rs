@@ -125,6 +125,7 @@ fn truncate(view: &mut View, author: &Author, file: &mut Node, size: u64) -> Ste
     require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     view.plan.shortens = size < file.core().size;
     view.plan.sizes = Some((file.core().size, size));
+    super::logs::note_writer(file, author);
     file.inode.core.version += 1;
     view.erase(file, author.client, size..u64::MAX, Room::MOST)?;
     file.inode.core.resize(size, 0);

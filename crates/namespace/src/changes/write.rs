@@ -12,7 +12,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    Author, blocks, programs,
+    Author, blocks, logs, programs,
     setattr::{check_times, drop_privileges},
 };
 use crate::{
@@ -48,6 +48,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     }
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
+    require(write.kind != WriteKind::AppendIfAlone || logs::admits_lines(&file, author), Errno::Overtaken)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
 
     if file.rank != view.rank {
@@ -59,6 +60,9 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         programs::guard_change(view, author, &file)?;
     }
 
+    if !matches!(write.kind, WriteKind::Compact { .. }) {
+        logs::note_writer(&mut file, author);
+    }
     file.inode.core.version += 1;
     let old_size = file.core().size;
     match &write.kind {
@@ -67,7 +71,11 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
             require(changed.iter().flat_map(|bytes| [bytes.start, bytes.end]).is_sorted(), Errno::Invalid)?;
             place(view, author, &mut file, write)?
         }
-        WriteKind::Append => append(view, author, &mut file, write)?,
+        WriteKind::Append | WriteKind::AppendIfAlone => append(view, author, &mut file, write)?,
+        WriteKind::AppendAndLease => {
+            append(view, author, &mut file, write)?;
+            logs::make_authors(&mut file, author);
+        }
         WriteKind::Erase(bytes) => {
             require(write.extents.is_empty(), Errno::Invalid)?;
             view.erase(
@@ -79,8 +87,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         }
         WriteKind::Compact { read } => compact(view, author, &mut file, &write.extents, read)?,
         WriteKind::Begin => {
-            let begun = Origin::new(file.core().version, author.client);
-            file.inode.begun = Some(file.inode.begun.map_or(begun, |earlier| earlier.joined(begun)));
+            logs::note_begun(&mut file, author);
             view.save(&file)?;
             return Ok(Outcome::Node(view.attr(&file)?));
         }

@@ -59,6 +59,10 @@ impl Origin {
         self.last_not_by(seen.client) > seen.version
     }
 
+    pub fn is_by(self, client: u64) -> bool {
+        self.client == client as u32
+    }
+
     fn last_not_by(self, client: u32) -> u64 {
         if self.client == client { self.stands_for & !(ROUGH | GROWTH) } else { self.version }
     }

@@ -65,6 +65,7 @@ impl Coherence {
             self.capabilities.close_cache(session.cache);
             self.drop_revokes(cx, no, session.revokes);
             self.end_leases_of(cx, no);
+            self.logs.end_session(cx, no);
         }
         self.looks.note_everything(None, cx.now.instant);
         let seq = cx.db.submitted() + 1;

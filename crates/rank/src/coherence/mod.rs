@@ -2,6 +2,7 @@
 //!
 //! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
 //! - A lease on a file's [`pages`] lets a node's kernel keep its contents. It is recalled before another node changes those.
+//! - A lease on one of the [`logs`] lets a node buffer its appends. It is recalled before another node writes there.
 //! - A *read grant* is a journaled note that a session may hold capabilities in a directory, and an *intent* that it
 //!   may have early replies there. A successor may know nothing finer until the session is back.
 
@@ -15,6 +16,7 @@ mod hellos;
 mod holders;
 mod intents;
 mod lessor;
+mod logs;
 mod looks;
 mod pages;
 mod readers;
@@ -45,6 +47,7 @@ use self::{
     caches::SessionCache,
     capabilities::Capabilities,
     intents::Intents,
+    logs::LogLeases,
     looks::Looks,
     pages::PageLeases,
     readers::{Board, Readers},
@@ -58,6 +61,7 @@ pub struct Coherence {
     capabilities: Capabilities,
     readers: Readers,
     pages: PageLeases,
+    pub logs: LogLeases,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
     absent_readers: AbsentReaders,
@@ -86,6 +90,7 @@ impl Coherence {
             capabilities,
             readers: Readers::new(board.clone()),
             pages: PageLeases::default(),
+            logs: LogLeases::default(),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
             absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),

@@ -298,6 +298,7 @@ impl Coherence {
         revoked: Progress<()>,
     ) -> Progress<()> {
         self.await_hellos(cx, || cause.ends_leases(plan, |_| true).next().is_some())?;
+        let revoked = self.recall_logs(cx, plan, cause).and(revoked);
         let files = self.pages.ended_by(plan, cause);
         if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;
@@ -334,6 +335,17 @@ impl Coherence {
             }
         }
         Ok(())
+    }
+
+    /// A change that recalls pages also waits for the lines of other nodes' [logs](super::logs). Such lines themselves wait for
+    /// none: the file's row has shown that theirs is its only writer.
+    fn recall_logs(&mut self, cx: &mut Context, plan: &Plan, cause: Cause) -> Progress<()> {
+        if matches!(cause, Cause::Change(_, Change::Write { write, .. }) if write.kind == WriteKind::AppendIfAlone)
+        {
+            return Ok(());
+        }
+        let logs: Vec<_> = cause.ends_leases(plan, |file| self.logs.is_leased(file)).collect();
+        logs.into_iter().map(|(file, writer)| self.recall_log(cx, file, writer)).fold(Ok(()), Result::and)
     }
 
     /// For a session that wants the lease for itself alone.
@@ -462,7 +474,7 @@ impl Coherence {
         }
     }
 
-    fn tell(&self, cx: &mut Context, no: SessionNo, message: ToClient) {
+    pub(super) fn tell(&self, cx: &mut Context, no: SessionNo, message: ToClient) {
         if let Some(conn) = self.sessions.get(&no).and_then(|session| session.conn) {
             cx.send_without_lease(conn, message);
         }

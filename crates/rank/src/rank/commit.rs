@@ -163,6 +163,9 @@ impl Rank {
         if !early {
             self.cx.db.hurry(seq);
         }
+        if replay.is_none() {
+            self.coherence.lease_log_if_asked(&mut self.cx, no, &request.change, &outcome);
+        }
         self.note_program_use((no, conn), &request, &outcome);
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
         if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {

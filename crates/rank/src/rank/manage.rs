@@ -185,6 +185,7 @@ impl Rank {
             Wait::Session(no) => format!("{} to empty its cache", self.cx.name_of(no)),
             Wait::Deposits(no) => format!("the deposits of {} to be replayed", self.cx.name_of(no)),
             Wait::Recalled(_) => "other nodes to drop a file's pages".into(),
+            Wait::Log(_) => "another node to commit the lines of its log".into(),
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Caller(no, _) => format!("{} to say that its change is still wanted", self.cx.name_of(no)),

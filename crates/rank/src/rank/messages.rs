@@ -277,6 +277,12 @@ impl Rank {
                     coherence.note_storer(no, file)
                 }
             }
+            ToRank::HoldLog { file, token } => {
+                if could_write(cx, sessions, no, file, token) {
+                    coherence.lease_log(cx, no, file)
+                }
+            }
+            ToRank::ReleaseLog(file) => coherence.logs.release(cx, no, file),
             ToRank::RecallMayLapse(file) => coherence.end_storer(no, file),
             ToRank::ReleasePages(file) => coherence.release_pages(cx, no, file),
             ToRank::RangesDropped(file, recall) => coherence.note_ranges_dropped(cx, no, file, recall),

@@ -44,7 +44,7 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
-        let is_about_contents = || matches!(task.query, Query::Pages { .. });
+        let is_about_contents = || matches!(task.query, Query::Pages { .. } | Query::RecallLog { .. });
         self.coherence.await_hellos(&self.cx, is_about_contents)?;
         let pages_of = match task.query {
             Query::Pages { file, alone } if task.snapshot.is_none() => Some((file, alone)),
@@ -76,6 +76,11 @@ impl Rank {
             }
             Err(stop) => return Err(stop.into()),
         };
+        if let (&Query::RecallLog { file }, Answer::Node(_), None) = (&task.query, &answer, task.snapshot)
+            && !task.identity.read_only
+        {
+            self.coherence.recall_log(&mut self.cx, file, Some(task.session))?;
+        }
         self.callers.admit_reader(&mut self.cx, began, &plan)?;
         if matches!(task.query, Query::Manage(Manage::LastRecord)) {
             self.callers.admit_scan(&mut self.cx, began)?;

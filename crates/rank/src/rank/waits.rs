@@ -39,6 +39,7 @@ impl Rank {
                 Wait::Unlock(_) | Wait::Until(_) => &mut waited.conflict,
                 Wait::Revoked(_)
                 | Wait::Recalled(_)
+                | Wait::Log(_)
                 | Wait::Session(_)
                 | Wait::Deposits(_)
                 | Wait::Vacated(_)

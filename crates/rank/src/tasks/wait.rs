@@ -14,6 +14,8 @@ pub enum Wait {
     Revoked(Resource),
     /// For other nodes to drop this file's pages, or for the change that has recalled them.
     Recalled(Ino),
+    /// For another node to commit the lines that it has buffered for this log.
+    Log(Ino),
     /// For a session to come back, to empty its cache, or to end.
     Session(SessionNo),
     /// For what has been deposited for a session to be read, or for one of those requests to be replayed.

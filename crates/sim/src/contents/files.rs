@@ -44,12 +44,12 @@ pub struct Files {
 
 impl Files {
     /// Each client makes a directory and the files in it. While it has them to itself, its commits get early replies.
-    pub fn make(cluster: &mut Cluster, clients: &[ClientId], dice: &mut Dice) -> Files {
+    pub fn make(cluster: &mut Cluster, clients: &[ClientId], are_own_logs: bool, dice: &mut Dice) -> Files {
         let homes = clients.iter().zip(cluster.live_ranks().into_iter().cycle());
         let directories: Vec<_> = homes
             .map(|(&client, rank)| cluster.by(client).mkdir_on(Handle::ROOT, &format!("d{client}"), rank))
             .collect();
-        let logs = dice.one_of(&[0.0, 0.3, 0.3, 1.0]);
+        let logs = if are_own_logs { 1.0 } else { dice.one_of(&[0.0, 0.3, 0.3, 1.0]) };
         let all = (0..dice.one_of(&[1, 1, 2, 3, 6, 24])).map(|id| {
             let home = dice.below(clients.len());
             let (client, directory) = (clients[home], directories[home]);

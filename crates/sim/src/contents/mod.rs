@@ -32,14 +32,20 @@ use crate::{
 const RECOVERY: Duration = seconds(60);
 
 /// Panics if a promise is broken.
-pub fn run(seed: u64, trace: Trace) -> Cluster {
-    let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice, Jobs::Contents);
+pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
+    let (mut dice, are_own_logs) = (Dice::new(seed), jobs == Jobs::Logs);
+    let mut plan = Plan::draw(&mut dice, jobs);
+    if are_own_logs {
+        plan.private = dice.one_of(&[0.7, 0.95, 1.0]);
+    }
     trace.line(Instant(0), "plan", format_args!("{plan:?}"));
     let mut cluster = Cluster::start(plan.shape.clone(), dice.any(), trace);
     let administrator = cluster.add_client(0);
     let mut clients = Clients::start(&mut cluster, &plan, &mut dice);
-    let mut files = Files::make(&mut cluster, &clients.ids().collect::<Vec<_>>(), &mut dice);
+    let mut files = Files::make(&mut cluster, &clients.ids().collect::<Vec<_>>(), are_own_logs, &mut dice);
+    if are_own_logs {
+        files.all.iter().for_each(|file| clients.note_made(&mut cluster, file.maker, file.handle));
+    }
     let mut workload = Workload::new(&plan, &clients, &mut files, dice.fork());
     let mut upheavals = Upheavals::new(administrator, dice.fork());
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), Vec::new());

@@ -91,6 +91,8 @@ pub struct Record {
     pub refusals: Vec<(ClientId, Range<Tick>)>,
     /// When the data pool first had too little room for new writes, so that a rank may say so.
     pub first_full: Option<Tick>,
+    /// Appends are buffered only under a lease. So a killed job's may be dropped, and never follow its rerun's.
+    pub leases_logs: bool,
     pub losses: Vec<Loss>,
     /// When each client that has stopped did so.
     pub stops: BTreeMap<ClientId, Tick>,
@@ -208,7 +210,11 @@ impl Record {
         let is_of_file =
             |&(sync, by): &(&Call, &Opening)| sync.action == Action::Fsync && by.ino == opening.ino;
         let is_own = |(_, by): &(&Call, &Opening)| by.job == opening.job;
-        let writes = self.calls.iter().filter(|call| call.succeeded() && call.began < fsync.ended);
+        // A mount's append that waits for its commit is in the backlog too, whatever it then gives.
+        let writes = self
+            .calls
+            .iter()
+            .filter(|call| (call.succeeded() || self.leases_logs) && call.began < fsync.ended);
         let mut writes = writes.map(|write| (write, &self.openings[write.opening]));
         writes.any(|(write, by)| {
             let mut told = self.failed_syncs(by.client, write.ended..opening.opened);

@@ -18,6 +18,7 @@ use crate::{
 };
 
 mod full;
+mod logs;
 mod nameless;
 
 struct Script {

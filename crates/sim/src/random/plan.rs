@@ -62,6 +62,8 @@ pub enum Jobs {
     Readers,
     /// Trees get and lose quotas, while clients change, link and rename what is in them, and move it between ranks
     Quotas,
+    /// As `contents`, but jobs append to logs that are mostly their own, under leases
+    Logs,
 }
 
 #[derive(Clone, Debug)]
@@ -109,7 +111,7 @@ impl Plan {
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),
             Jobs::Outages => plan.outages(dice),
-            Jobs::Contents => plan.contents(dice),
+            Jobs::Contents | Jobs::Logs => plan.contents(dice),
             Jobs::StoreLimits => plan.store_limits(dice),
             Jobs::Large => plan.large(dice),
             Jobs::Zombies => plan.zombies(),

@@ -111,6 +111,12 @@ fn a_hundred_seeds_of_file_contents_pass() {
 }
 
 #[test]
+fn sixty_seeds_of_logs_pass() {
+    let total = all_pass(0..60, Jobs::Logs);
+    assert!(total.takeovers > 30, "too tame: {total:?}");
+}
+
+#[test]
 fn two_clients_that_compact_one_chunk_do_not_undo_each_other_for_ever() {
     all_pass(30_306_055..30_306_056, Jobs::Contents);
 }

@@ -82,7 +82,9 @@ pub(super) fn altered_by(change: &Change, plan: &Plan) -> Ranges {
     let Some((old_size, size)) = plan.sizes.filter(|_| !plan.shortens) else { return all() };
     let mut bytes = match change {
         Change::Write { write, .. } => match &write.kind {
-            WriteKind::Append => Vec::from_iter(Some(old_size..size)),
+            WriteKind::Append | WriteKind::AppendAndLease | WriteKind::AppendIfAlone => {
+                Vec::from_iter(Some(old_size..size))
+            }
             WriteKind::Erase(erased) => vec![erased.clone()],
             _ => write.extents.iter().map(|extent| extent.offset..extent.end()).collect(),
         },
