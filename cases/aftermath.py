@@ -264,7 +264,7 @@ def a_sealed_tree_can_be_read_after_a_gap_among_its_marks(cluster, a, _):
 def a_lost_ledger_keeps_the_names_that_are_known_and_reports_the_rest(cluster, a, _):
     run(cluster, "limit", "--job", "flood", 5)
     run(cluster, "snapshot", "create", "first")
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     run(cluster, "snapshot", "create", "last")
     checkpoint(cluster)
     before, names = everything(cluster, a), snapshots(cluster)
@@ -300,7 +300,7 @@ def a_backup_needs_nothing_of_what_was_deleted_just_before_it(cluster, a, _):
             run(cluster, "snapshot", "create", "older")
     blocks = len(stored(cluster, "block.*"))
     (a / "in an older snapshot").unlink(), (a / "deleted before").unlink(), sync(a)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     (a / "deleted after").unlink()
     assert soon(lambda: len(stored(cluster, "block.*")) < blocks, 60), "nothing was freed"
     time.sleep(10)
@@ -319,7 +319,7 @@ def a_backup_needs_nothing_of_what_was_deleted_just_before_it(cluster, a, _):
 @on(one_rank)
 def a_repair_straight_after_a_restore_begins_the_new_generation(cluster, a, _):
     (a / "file").write_bytes(os.urandom(5 * MIB))
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     run(cluster, "import", "/later", "--generate", 1)
     used = {path.stat().st_ino for path in a.rglob("*")}
     stop(cluster)
@@ -334,7 +334,7 @@ def a_repair_straight_after_a_restore_begins_the_new_generation(cluster, a, _):
 
 @case("E1803")
 def a_store_that_has_just_been_restored_needs_no_repair(cluster, *_):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stop(cluster)
     run(cluster, "restore", cluster.folder / "backup")
     report = repair(cluster)
@@ -351,7 +351,7 @@ def a_retired_ranks_journal_goes_and_its_part_of_a_snapshot_stays(cluster, a, _)
     wait_until(lambda: not stored(cluster, "rank.1.journal.*"), "the journal is deleted")
     stop(cluster), run(cluster, "journal", "verify")
     lost = judge(cluster, start(cluster), before, report := repair(cluster))
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     return report["clean"] and not lost, f"{lost} pieces lost"
 
 
@@ -362,10 +362,10 @@ def count_backups(cluster, folder):
 @case("F1804")
 def a_backup_that_fails_gives_up_no_older_one_for_a_lower_keep(cluster, a, _):
     for _ in range(3):
-        run(cluster, "backup", folder := cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", folder := cluster.folder / "backup")
     (a / "later").touch(), run(cluster, "snapshot", "create", "for-its-table")
     damage(stored(cluster, "rank.0.table.*")[-1], "missing")
-    assert cluster.run("backup", folder, "--keep", 1).returncode
+    assert cluster.run("backup", "--metadata-only", folder, "--keep", 1).returncode
     return (left := count_backups(cluster, folder)) == 3, f"{left} of 3 are left"
 
 
@@ -375,10 +375,10 @@ def a_lower_keep_makes_room_on_a_full_disk(cluster, a, _):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4M,mode=700", "disk", disk], check=True)
     cluster.undo.append(["umount", "-l", disk])
     for _ in range(7):
-        (a / "file").write_bytes(os.urandom(100)), run(cluster, "backup", disk / "backup")
+        (a / "file").write_bytes(os.urandom(100)), run(cluster, "backup", "--metadata-only", disk / "backup")
     assert error_of((disk / "ballast").write_bytes, bytes(4 * MIB)) == errno.ENOSPC
-    assert cluster.run("backup", disk / "backup").returncode
-    done = cluster.run("backup", disk / "backup", "--keep", 1)
+    assert cluster.run("backup", "--metadata-only", disk / "backup").returncode
+    done = cluster.run("backup", "--metadata-only", disk / "backup", "--keep", 1)
     return done.returncode == 0 and count_backups(cluster, disk / "backup") == 1, done.stdout + done.stderr
 
 
@@ -392,14 +392,14 @@ def no_snapshot_gets_a_name_that_snap_cannot_show(cluster, *_):
 @on(one_rank)
 def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):
     for _ in range(3):
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     for name in snapshots(cluster):
         run(cluster, "snapshot", "remove", "--yes", name)
     checkpoint(cluster)
     _, top = lose_the_ledger(cluster)
     (top / "later").touch()
     run(cluster, "snapshot", "create", "by-hand")
-    run(cluster, "backup", cluster.folder / "backup", "--keep", 3)
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup", "--keep", 3)
     left = snapshots(cluster)
     has_the_latest = (restore(cluster) / "later").exists()
     return "by-hand" in left and has_the_latest, f"snapshots {left}; the latest was restored: {has_the_latest}"
@@ -409,7 +409,7 @@ def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):
 def a_backups_folder_has_a_name_for_which_the_first_release_refuses_it(cluster, *_):
     """That release would take the folder for an empty one, and delete its objects. It refuses any name but these."""
     for _ in range(2):
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     names = os.listdir(cluster.folder / "backup")
     strangers = [name for name in names if not name.startswith(("rank.", "rankfs-backup", "lost+found"))]
     return strangers and len(backups(cluster)) == 2, f"it would stop at {strangers}"
@@ -417,22 +417,24 @@ def a_backups_folder_has_a_name_for_which_the_first_release_refuses_it(cluster, 
 
 @case("F1207")
 def a_data_pool_that_has_moved_since_a_restore_takes_no_second_file_system(cluster, *_):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stop(cluster)
     run(cluster, "restore", cluster.folder / "backup")
-    return restore_beside_a_moved_store(cluster, lambda: run(cluster, "backup", cluster.folder / "backup"))
+    return restore_beside_a_moved_store(
+        cluster, lambda: run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
+    )
 
 
 @case("F1207")
 def a_data_pool_that_has_moved_since_its_last_backup_takes_no_second_file_system(cluster, *_):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stop(cluster)
     return restore_beside_a_moved_store(cluster, lambda: run(cluster, "check"))
 
 
 @case("F1207")
 def a_data_pool_that_has_moved_since_an_older_builds_backup_takes_no_second_file_system(cluster, *_):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stop(cluster), damage(stored(cluster, "home")[0], "missing")
     pool = cluster.folder / "cluster/moved/data"
     return restore_beside_a_moved_store(cluster, lambda: soon(lambda: list(pool.glob("*/home"))))
@@ -507,7 +509,7 @@ def add_damage_to_an_estate(kind, patterns, words, is_lost):
         (a / "lab").mkdir()
         run(cluster, "pin", "/lab", 1)
         (a / "lab/small").write_bytes(os.urandom(3000))
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
         run(cluster, "rank", "drain", 1)
         run(cluster, "snapshot", "create", "later")
         before = everything(cluster, a)
@@ -634,7 +636,7 @@ def the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named(cluster
     job = subprocess.Popen(["dd", f"of={top}/open", "bs=1M", "iflag=fullblock", "status=none"], stdin=subprocess.PIPE)
     job.stdin.write(unsynced), job.stdin.flush()
     wait_until(lambda: blocks(cluster) - known, "a block is uploaded")
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     job.communicate()
     await_collection(cluster, top, [0])
     assert orphan <= blocks(cluster), "it went while a snapshot might have had it"
@@ -654,7 +656,9 @@ def a_slow_backup_frees_no_block_of_a_rank_that_has_come_and_gone_since_its_snap
     # It opens the metadata pool only once it has its snapshot.
     (label,) = (cluster.folder / "cluster/store/metadata").glob("*/cluster-id")
     (answers := make_silenceable(cluster, label)).clear()
-    backup = subprocess.Popen([*cluster.command, "backup", cluster.folder / "backup"], stdout=subprocess.DEVNULL)
+    backup = subprocess.Popen(
+        [*cluster.command, "backup", "--metadata-only", cluster.folder / "backup"], stdout=subprocess.DEVNULL
+    )
     wait_until(lambda: snapshots(cluster), "it has its snapshot")
     backup.send_signal(signal.SIGSTOP), answers.set()
     assert not list((cluster.folder / "backup").glob("rank.*"))
@@ -671,21 +675,21 @@ def a_slow_backup_frees_no_block_of_a_rank_that_has_come_and_gone_since_its_snap
 def restored_keeps_the_blocks_of_a_rank_that_the_restore_has_undone(cluster, a, _):
     """No row of the restored cluster names them, so the search for orphans finds them once that rank has been added again."""
     other = cluster.folder / "other"
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     (first,) = backups(cluster)
     run(cluster, "rank", "add"), (a / "lab").mkdir(), run(cluster, "pin", "/lab", 2)
     contents, _ = write_block(cluster, a / "lab/file")
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     (second,) = set(backups(cluster)) - {first}
     restore(cluster, "--snapshot", first)
     run(cluster, "snapshot", "create", "just-restored"), run(cluster, "rank", "add")
 
-    run(cluster, "backup", other), stop(cluster)
+    run(cluster, "backup", "--metadata-only", other), stop(cluster)
     for ledger in stored(cluster, "rank.1.ledger.*"):
         damage(ledger, "missing")
     repair(cluster, "--yes")
     top = start(cluster)
-    run(cluster, "backup", other)
+    run(cluster, "backup", "--metadata-only", other)
     for name in set(snapshots(cluster)) - {"restored", "just-restored"}:
         run(cluster, "snapshot", "remove", "--yes", name)
     await_collection(cluster, top, [0]), stop(cluster)
@@ -695,7 +699,7 @@ def restored_keeps_the_blocks_of_a_rank_that_the_restore_has_undone(cluster, a, 
 
 @case("F2154")
 def a_restore_replaces_deposits_that_are_lost(cluster, a, _):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     make_a_deposit(cluster, a), stop(cluster)
     damage(stored(cluster, "deposits.1")[0], "missing")
     restore(cluster)

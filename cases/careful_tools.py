@@ -42,7 +42,7 @@ def a_purge_spares_what_has_just_been_moved_in_with_its_directory(cluster, a, _)
 
 @case("A2363")
 def a_backups_snapshot_is_removed_only_with_yes(cluster, *_):
-    script = """rankfs backup backups >&2; name=$(rankfs snapshot list | grep -o 'backup-[0-9]*')
+    script = """rankfs backup backups --metadata-only >&2; name=$(rankfs snapshot list | grep -o 'backup-[0-9]*')
         refused snapshot remove $name; rankfs snapshot list | grep $name >&2
         refused snapshot create backup-1; refused snapshot create restored
         rankfs snapshot remove $name --yes; test -z "$(rankfs snapshot list)" """
@@ -60,7 +60,7 @@ def a_backup_into_its_own_file_system_is_refused(cluster, a, _):
 
 @case("A2365")
 def only_root_sees_backups_under_snap(cluster, *_):
-    script = f"""mkdir a/home; echo secret > a/home/f; rankfs backup backups >&2; chmod 700 a/home
+    script = f"""mkdir a/home; echo secret > a/home/f; rankfs backup backups --metadata-only >&2; chmod 700 a/home
         name=$(ls b/.snap); cat b/.snap/$name/home/f
         {AS_A_STRANGER} cat b/.snap/$name/home/f || echo refused
         rankfs snapshot create open; {AS_A_STRANGER} ls b/.snap
@@ -69,7 +69,7 @@ def only_root_sees_backups_under_snap(cluster, *_):
 
 
 LATER_WORK = """mkdir a/far; rankfs pin /far 1; head -c 5M /dev/urandom > early; head -c 6M /dev/urandom > late
-    cp early a/far/early; echo small > a/small; rankfs backup backups
+    cp early a/far/early; echo small > a/small; rankfs backup backups --metadata-only
     cp late a/far/late; echo later >> a/small; rm a/far/early; rankfs snapshot create since; sync a/small a/far/late a/far
     """
 
@@ -125,8 +125,8 @@ def two_restores_are_undone_in_turn_and_a_third_still_works(cluster, *_):
 @case("A2366")
 def a_backup_after_an_undone_restore_is_its_folders_latest(cluster, *_):
     restore_after_later_work(cluster)
-    script = """rankfs up; rankfs backup backups; rankfs down; rankfs restore --undo --yes
-        rankfs up; rankfs backup backups; rankfs down; rankfs restore backups --yes; rankfs up; rankfs check"""
+    script = """rankfs up; rankfs backup backups --metadata-only; rankfs down; rankfs restore --undo --yes
+        rankfs up; rankfs backup backups --metadata-only; rankfs down; rankfs restore backups --yes; rankfs up; rankfs check"""
     shell(cluster, script)
     return (seen := shell(cluster, "rankfs fs ls /far").split()) == ["late"], f"the latest backup had {seen}"
 

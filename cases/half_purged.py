@@ -23,9 +23,9 @@ def back_up_amid_a_purge(cluster, top, chunks):
             os.pwrite(file.fileno(), b"x", chunk * 4 * MIB)
         os.pwrite(file.fileno(), os.urandom(MIB), chunks * 4 * MIB), os.fsync(file)
     (top / "large").unlink(), sync(top)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     while stored_rows(cluster) >= chunks:
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     wait_until(lambda: not blocks(cluster), "its block is freed")
 
 

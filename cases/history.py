@@ -62,10 +62,10 @@ def restoring_one_backup_destroys_the_one_before(cluster, a, b):
     """Monday's and Tuesday's backups are in folders of their own, and nobody removes a snapshot. A directory was deleted between them.
     The administrator restores Tuesday's, finds the directory missing, and restores Monday's. Its files should be whole."""
     monday, tuesday, files = cluster.folder / "monday", cluster.folder / "tuesday", fill(a / "results")
-    cluster.run("backup", monday).check_returncode()
+    cluster.run("backup", "--metadata-only", monday).check_returncode()
     subprocess.run(["rm", "-r", a / "results"], check=True)
     time.sleep(20)
-    cluster.run("backup", tuesday).check_returncode()
+    cluster.run("backup", "--metadata-only", tuesday).check_returncode()
     stop(cluster)
     if restore(cluster, tuesday).returncode == 0:  # it may refuse, for the sake of Monday's
         assert not (start(cluster) / "results").exists()
@@ -88,11 +88,11 @@ def restore_without_contents_is_not_refused(cluster, a, b):
     first one's snapshot. The copy is then restored over the healthy cluster. Its files should be whole, or the restore or `check` should fail."""
     folder, copy = cluster.folder / "backup", cluster.folder / "yesterday"
     files = fill(a / "results")
-    cluster.run("backup", folder).check_returncode()
+    cluster.run("backup", "--metadata-only", folder).check_returncode()
     subprocess.run(["cp", "-a", folder, copy], check=True)
     for name in files:
         (a / "results" / name).write_bytes(os.urandom(MIB)), sync(a / "results" / name)
-    cluster.run("backup", folder, "--keep", 1).check_returncode()
+    cluster.run("backup", "--metadata-only", folder, "--keep", 1).check_returncode()
     time.sleep(20)
     stop(cluster)
     if (restored := restore(cluster, copy)).returncode:
@@ -111,7 +111,7 @@ def revoked_credential_returns_with_a_restore(cluster, a, b):
     kit, folder = cluster.folder / "kit", cluster.folder / "backup"
     (a / "secret").write_text("secret"), sync(a / "secret")
     cluster.run("credential", "issue", "stolen", "--out", kit).check_returncode()
-    cluster.run("backup", folder).check_returncode()
+    cluster.run("backup", "--metadata-only", folder).check_returncode()
     cluster.run("credential", "revoke", "stolen").check_returncode()
     assert not mount_with(cluster, "before", of=kit)
     stop(cluster)
@@ -133,7 +133,7 @@ def two_backups_at_once_leave_none(cluster, a, b):
     Either of those may fail or wait, but the folder should still hold a backup that can be restored."""
     folder = cluster.folder / "backup"
     begin = lambda: subprocess.Popen(
-        [*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        [*cluster.command, "backup", "--metadata-only", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     )
     ledgers = lambda: {name for name in os.listdir(folder) if ".ledger." in name}
     assert begin().wait(60) == 0
@@ -163,7 +163,7 @@ def two_backups_at_once_leave_none(cluster, a, b):
 def restore_hangs_after_erasing_the_pool(cluster, a, b):
     """A new cluster of 16 ranks on the local store is backed up, stopped and restored. That should end within seconds."""
     (a / "file").write_text("kept"), sync(a / "file")
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     stop(cluster)
     objects = lambda: sum(path.is_file() for path in (cluster.folder / "cluster/store/metadata").glob("??/*"))
     before = objects()
@@ -236,7 +236,7 @@ def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
         (a / f"f{n}").touch()
         os.setxattr(a / f"f{n}", "user.x", os.urandom(60000))
     time.sleep(10)
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     names, before = (
         [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]],
         used(),
@@ -265,11 +265,11 @@ def backup_copies_a_damaged_ledger(cluster, a, b):
     folder, pool = cluster.folder / "backup", cluster.folder / "cluster/store/metadata"
     (a / "file").write_text("kept"), sync(a / "file")
     cluster.run("import", "/base", "--generate", 3_000_000).check_returncode()
-    cluster.run("backup", folder).check_returncode()
+    cluster.run("backup", "--metadata-only", folder).check_returncode()
     ledgers = lambda: set(pool.glob("??/rank.0.ledger.*"))
     before, backup = (
         ledgers(),
-        subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL),
+        subprocess.Popen([*cluster.command, "backup", "--metadata-only", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL),
     )
     while not (new := ledgers() - before):
         pass
@@ -298,7 +298,7 @@ def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
     """A tree is changed and sealed after a backup. One node's mount is forgotten when the backup is restored, and carries on with the restored
     cluster. It should then show the tree as it is, or fail."""
     fill(a / "env", 1, 10)
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     (a / "env/undone").touch()
     cluster.run("seal", "/env").check_returncode()
     assert sorted(os.listdir(b / "env")) == ["f0", "undone"]
@@ -362,7 +362,7 @@ def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
         path for path in (cluster.folder / "cluster/store/data").glob(f"*/{pattern}") if "~" not in path.name
     ]
     fill(a / "files", 1500, 140_000)
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     # The session of a killed mount would keep deleted files for ten minutes.
     for path, mount in cluster.mounts.items():
         subprocess.run(["umount", path], check=True), mount.wait()

@@ -1106,9 +1106,9 @@ def failed_backup_leaves_its_disk_full(cluster, a, b):
     disk.mkdir(), subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600k", "backups", disk], check=True)
     cluster.undo.append(["umount", "-l", disk])
     contents = lambda: {path.name: path.read_bytes() for path in disk.iterdir()}
-    cluster.run("backup", disk).check_returncode()
+    cluster.run("backup", "--metadata-only", disk).check_returncode()
     before = contents()
     cluster.run("import", "/large", "--generate", 100_000).check_returncode()
-    said = cluster.run("backup", disk).stderr
+    said = cluster.run("backup", "--metadata-only", disk).stderr
     assert "No space left" in said, said
     return contents() == before, f"it had {len(before)} files, and has {len(contents())}"

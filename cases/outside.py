@@ -124,7 +124,7 @@ def a_write_at_the_end_hides_anothers_bytes(cluster, a, b):
 def restore_hangs_after_deleting_the_rank_map(cluster, a, b):
     """A nearly empty file system of eight ranks, on the local store, is backed up, stopped and restored. The restore should end, and the file be there."""
     (a / "file").write_text("kept"), sync(a / "file")
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     cluster.unmount(), cluster.run("down")
     try:
         subprocess.run(

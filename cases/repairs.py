@@ -58,7 +58,7 @@ def populate(cluster, top):
         run(cluster, "pin", f"/{rank}", rank)
         run(cluster, "quota", "set", f"/{rank}", "--files", 10_000)
     fill(top, "old", 200)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     fill(top, "middle", 200)
     run(cluster, "snapshot", "create", "noon")
     fill(top, "new", 6)

@@ -85,11 +85,11 @@ def a_restore_after_a_drain_keeps_what_older_backups_need(cluster, a, _):
     (a / "lab").mkdir()
     run(cluster, "pin", "/lab", 1)
     _, needed = write_block(cluster, a / "lab/results")
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     discard(a / "lab/results")
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     run(cluster, "rank", "drain", 1)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     await_collection(cluster, restore(cluster), [0])
     return needed <= blocks(cluster), f"the first backup has lost {needed - blocks(cluster) or 'nothing'}"
 
@@ -118,7 +118,7 @@ class History:
             self.files[moved] = self.files.pop(name)
 
     def back_up(self):
-        run(self.cluster, "backup", self.cluster.folder / "backup", "--keep", 40)
+        run(self.cluster, "backup", "--metadata-only", self.cluster.folder / "backup", "--keep", 40)
         self.kept[backups(self.cluster)[-1]] = dict(self.files), list(self.ranks)
 
     def drain(self):
@@ -194,18 +194,18 @@ def die_at_the_first_write():
 
 
 def interrupt_a_backup(cluster):
-    command = [*cluster.command, "backup", cluster.folder / "backup"]
+    command = [*cluster.command, "backup", "--metadata-only", cluster.folder / "backup"]
     killed = subprocess.run(command, check=False, capture_output=True, preexec_fn=die_at_the_first_write)
     assert killed.returncode < 0, killed
 
 
 @case("F1202")
 def the_next_backup_removes_the_snapshot_of_an_interrupted_one(cluster, *_):
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     for _ in range(3):
         interrupt_a_backup(cluster)
     left = len(snapshots(cluster)) - 1
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     return left == 1 and snapshots(cluster) == backups(cluster), f"three left {left}; now {snapshots(cluster)}"
 
 
@@ -214,7 +214,7 @@ def a_copy_of_a_folder_removes_no_snapshot_that_the_original_had_begun(cluster, 
     interrupt_a_backup(cluster)
     (begun,) = snapshots(cluster)
     subprocess.run(["cp", "-a", cluster.folder / "backup", cluster.folder / "copy"], check=True)
-    run(cluster, "backup", cluster.folder / "copy")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "copy")
     return begun in snapshots(cluster), f"{begun} had been begun; now {snapshots(cluster)}"
 
 
@@ -230,7 +230,7 @@ def a_copy_with_the_originals_path_and_number_removes_no_snapshot_that_it_had_be
     cluster.undo.append(["umount", "-l", folder])
     subprocess.run(["cp", "-a", f"{cluster.folder}/copy/.", folder], check=True)
     assert folder.stat().st_ino == number
-    run(cluster, "backup", folder)
+    run(cluster, "backup", "--metadata-only", folder)
     return begun in snapshots(cluster), f"{begun} had been begun; now {snapshots(cluster)}"
 
 
@@ -242,12 +242,12 @@ def a_backup_restores_after_the_repair_of_a_pack(cluster, a, _):
         (a / batch).mkdir()
         for number in range(count):
             (a / batch / str(number)).write_bytes(os.urandom(3000))
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stored(cluster, "rank.0.pack.*")[-1][0].unlink()
     stop(cluster)
     assert len(repair(cluster, "--yes")["lost"]) == 5
     start(cluster)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     stop(cluster)
     restored = cluster.run("restore", cluster.folder / "backup")
     return restored.returncode == 0, restored.stderr or "it was restored"
@@ -281,7 +281,7 @@ def what_was_written_after_a_backup_goes_with_the_restores_snapshot(cluster, a, 
         folder.mkdir()
         run(cluster, "pin", f"/{folder.name}", rank)
         write_block(cluster, folder / "large"), (folder / "small").write_bytes(os.urandom(3000))
-        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
         return contents()
 
     first = back_up_some_files(a / "early", 1)

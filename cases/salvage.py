@@ -48,7 +48,7 @@ def populate(cluster, top):
     with open(top / "0/log", "ab") as log:
         log.write(b"its last lines" * 200)
     fill(top, "older", 10)
-    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "backup", "--metadata-only", cluster.folder / "backup")
     os.truncate(top / "0/gone", 0)
     fill(top, "middle", 120)
     run(cluster, "seal", "/1/middle")

@@ -47,7 +47,7 @@ def a_snapshot_is_read_while_a_new_heir_has_an_old_map(cluster, a, _):
 def a_restores_snapshot_is_read_while_a_new_heir_has_an_old_map(cluster, a, _):
     shell(a, "mkdir d; echo kept > d/file")
     cluster.run("pin", "/d", 1).check_returncode()
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     return read_while_a_new_heir_has_an_old_map(cluster, restore(cluster), "restored")
 
 

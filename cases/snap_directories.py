@@ -122,7 +122,7 @@ def a_drain_keeps_snapshots_and_backups_whole(cluster, a, _):
         rankfs() {{ {cluster.binary} --cluster cluster "$@"; }}
         mkdir -p original/inner again; head -c 5M /dev/urandom > original/inner/large
         for n in $(seq 50); do head -c 3000 /dev/urandom > original/$n; done
-        cp -a original a/far/work; ln a/far/work/1 a/link; rankfs backup backup; rm -r a/far/work a/link
+        cp -a original a/far/work; ln a/far/work/1 a/link; rankfs backup backup --metadata-only; rm -r a/far/work a/link
         rankfs rank drain 1; rankfs check
         diff -r original b/far/.snap/backup-*/work; cmp original/1 b/.snap/backup-*/link
         umount a b; rankfs down; rankfs restore backup; rankfs up --mount again

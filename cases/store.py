@@ -161,7 +161,7 @@ def full_ceph_cannot_be_emptied(cluster, a, b):
 @on(own_ceph())
 def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
     """The same, but there is a backup from before the job, and the tables grow a little once Ceph is full. The file should go, and the backup stay."""
-    (a / "old").mkdir(), cluster.run("backup", cluster.folder / "backup").check_returncode()
+    (a / "old").mkdir(), cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     [(a / f"old/{n}").touch() for n in range(200)]
     fill_ceph(cluster, a, 300), time.sleep(5), checkpoint(cluster)
     removed, seen = took(lambda: ((a / "big").unlink(), sync(a)), 40)
@@ -310,7 +310,7 @@ def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
         return all((mount / name).read_bytes() == contents for name, contents in files.items())
 
     [(a / name).write_bytes(contents) for name, contents in files.items()]
-    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.run("backup", "--metadata-only", cluster.folder / "backup").check_returncode()
     (a / "late").mkdir(), sync(a)
     unnamed = [it for prefix in ("block.", "rank.0.pack.") for it in lose_and_put_back(DATA, prefix)]
     stop_daemons(cluster)

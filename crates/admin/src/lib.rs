@@ -5,6 +5,7 @@ pub mod ceph_key;
 pub mod check;
 mod contents;
 mod external_sort;
+mod frozen;
 pub mod import;
 pub mod kit;
 mod live_ranks;

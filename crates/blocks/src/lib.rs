@@ -12,5 +12,5 @@ mod read;
 mod write;
 
 pub use format::{SEGMENT_BYTES, stored_bytes};
-pub use read::{Index, ReadError, get, owner};
+pub use read::{Index, ReadError, get, is_sound, owner};
 pub use write::{Upload, encrypt, reindex};

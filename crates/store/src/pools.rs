@@ -132,6 +132,20 @@ impl Pools {
         Ok((metadata, data))
     }
 
+    /// Labels a data pool that has nothing of a file system, for a backup that brings the contents. Any other is left alone.
+    pub fn claim_data_if_new(&self) -> Result<(), SetupError> {
+        let ([metadata_label, label], data) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
+        // A shared pool's label is the metadata's, which a restore writes last.
+        if label.text == metadata_label.text || block_on(data.guard(LABEL)) != Err(StoreError::Missing) {
+            return Ok(());
+        }
+        self.ensure_fit_for_journals(&self.store.open(Pool::Metadata, self.reserve)?, &metadata_label)?;
+        if block_on(data.list("")).map_err(wrong)?.is_empty() {
+            block_on(label.write(&data)).map_err(wrong)?;
+        }
+        Ok(())
+    }
+
     /// Until the result is dropped, no [`Store::delete_up_to`] lies between its look and its removal. On RADOS none
     /// ever does.
     pub fn hold_deletions(&self) -> Result<Vec<File>, SetupError> {

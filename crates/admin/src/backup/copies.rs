@@ -17,9 +17,9 @@ pub struct Copies {
 impl Copies {
     pub fn open(path: &Path, cluster: &str) -> Result<Copies> {
         let folder = Folder::open_to_read(path)?;
-        let backups = folder.backups(cluster)?;
+        let backups = folder.backups_of(cluster)?;
         ensure!(!backups.is_empty(), "it has no finished backup");
-        let snapshots = super::snapshots_of(&backups);
+        let snapshots = backups.iter().map(|backup| backup.index.snapshot.clone()).collect();
         Ok(Copies {
             folder,
             snapshots,
@@ -29,6 +29,6 @@ impl Copies {
 
     /// None unless the folder has it whole.
     pub fn get(&self, object: &str) -> Option<Bytes> {
-        self.folder.read_object(object, *self.hashes.get(object)?).ok().map(Bytes::from)
+        self.folder.read_object(object, *self.hashes.get(object)?).ok()
     }
 }

@@ -1,58 +1,62 @@
-//! Copies the metadata to a folder, and puts it back.
+//! Copies the file system to a folder, and puts it back.
 //!
-//! A backup is a copy of a snapshot. Files' contents are not copied: the snapshot stays, and keeps them in the data
+//! A backup is a copy of a snapshot. If it has only the metadata, the snapshot stays, and keeps the files' contents in the data
 //! pool. Neither a backup nor a restore gives anything up before it has read and verified all that is to replace it.
 
+mod adoption;
 mod claims;
+mod contents;
 mod copies;
+mod copy_out;
+mod fetch;
 mod folder;
 mod home;
 mod index;
+pub(crate) mod lineage;
+mod medium;
+mod meter;
 mod named;
 pub(crate) mod orphans;
 pub(crate) mod replaced;
 mod restore;
 mod retention;
+mod verify;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     io,
-    num::NonZeroU16,
+    num::{NonZeroU16, NonZeroU64},
     path::Path,
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
-use futures::{TryFutureExt, executor::block_on};
+use anyhow::{Context, Result, bail, ensure};
+use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_client::Client;
-use rankfs_database::{
-    Failure,
-    inspect::{Inspector, RankImage},
-};
+use rankfs_database::inspect::Inspector;
 use rankfs_monitor::backup::stored_map;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{
-    control::{RankMap, Service},
-    snapshot::{BACKUP_PREFIX, Snapshot, SnapshotId, SnapshotRequest, count_like},
-};
-use rankfs_rank::Ledger;
-use rankfs_store::{Pools, SharedStore};
+use rankfs_proto::snapshot::{BACKUP_PREFIX, Snapshot, SnapshotId, SnapshotRequest, count_like};
+use rankfs_store::Pools;
 use tokio::{task::spawn_blocking, time::timeout};
 
 pub use self::{
     claims::without_abandoned_restores,
+    contents::Catalog as BackupCatalog,
+    fetch::{Fetched, fetch},
     home::update_home,
     index::Index as BackupIndex,
     replaced::undo_restore,
     restore::{Contents, Present, Restored, restore},
+    verify::{Verified, verify},
 };
-pub(crate) use self::{copies::Copies, restore::is_listening};
 use self::{
+    contents::{sweep::sweep, with_threads},
+    copy_out::{CopyOut, Draft, verified},
     folder::{Backup, Folder},
     index::Index,
 };
+pub(crate) use self::{copies::Copies, restore::is_listening};
 use crate::{
     output::progress,
     repair::silence::{self, Then},
@@ -60,37 +64,59 @@ use crate::{
 };
 
 const THREADS: usize = 16;
-/// A backup needs nothing from the data pool, and must not hang with it.
+/// A backup of the metadata needs nothing from the data pool, and must not hang with it.
 const DATA_POOL_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub metadata_only: bool,
+    /// The folder remembers it.
+    pub keep: Option<NonZeroU16>,
+    /// Paths from the root, of trees whose large files' contents are not copied.
+    pub left_out: Vec<Vec<u8>>,
+    pub bytes_per_second: Option<NonZeroU64>,
+}
 
 pub struct Copied {
     pub ranks: usize,
     /// The folder's backups, oldest first. The last is the new one.
-    pub kept: Vec<Snapshot>,
-    /// Of them all.
+    pub kept: Vec<Listed>,
+    /// Of the metadata of them all.
     pub bytes: u64,
+    /// What this one has had to copy, of the metadata and the contents.
+    pub new_bytes: u64,
     /// Snapshots of backups that the folder has given up, but that were made in another, which may still need them.
     pub spared: Vec<String>,
 }
 
-/// The backups in a folder, oldest first.
-pub fn list(dir: &Path, path: &Path) -> Result<Vec<Snapshot>> {
-    let cluster = ClusterConfig::load(dir)?.id;
-    let backups = Folder::open_to_read(path).and_then(|folder| folder.backups(&cluster));
-    Ok(snapshots_of(&backups.with_context(|| format!("cannot list {}", path.display()))?))
+pub struct Listed {
+    pub snapshot: Snapshot,
+    pub contents: Option<BackupCatalog>,
 }
 
-/// Needs an administrator's client. The folder must be new or empty, or hold earlier backups. It remembers `keep`.
-pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZeroU16>) -> Result<Copied> {
+/// The backups in a folder, oldest first. It needs no cluster.
+pub fn list(path: &Path) -> Result<Vec<Listed>> {
+    let backups = Folder::open_to_read(path).and_then(|folder| folder.backups());
+    Ok(listed(&backups.with_context(|| format!("cannot list {}", path.display()))?))
+}
+
+/// Needs an administrator's client. The folder must be new or empty, or hold earlier backups.
+pub async fn back_up(dir: &Path, client: &Client, path: &Path, mut options: Options) -> Result<Copied> {
     let config = ClusterConfig::load(dir)?;
-    let opened = Folder::open_to_write(path).and_then(|folder| Ok((folder.backups(&config.id)?, folder)));
+    let opened = Folder::open_to_write(path).and_then(|folder| Ok((folder.backups_of(&config.id)?, folder)));
     let (mut backups, folder) = opened.with_context(|| format!("cannot back up to {}", path.display()))?;
-    let folder = Arc::new(folder);
+    ensure!(
+        !options.metadata_only || backups.iter().all(|backup| backup.index.contents.is_none()),
+        "{} has backups with contents, which those without would push out: name another folder",
+        path.display()
+    );
     remove_unfinished(client, &folder, &backups).await?;
     if backups.is_empty() {
         snapshots::ensure_room_for_another_backup(client).await?;
     }
-    let keep = keep.or(backups.last().and_then(|latest| latest.index.keep));
+    let kept_so_far = backups.last().and_then(|latest| latest.index.keep);
+    options.keep = options.keep.or(kept_so_far);
+    let keep = options.keep;
     // Only those that leave no place for another snapshot.
     let mut spared = give_up_surplus(client, &folder, &mut backups, Some(NonZeroU16::MAX)).await?;
     folder.keep_only(&backups)?;
@@ -101,13 +127,20 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
         noted?;
     }
-    let earlier_map = client.map();
+    let (earlier_map, pools) = (client.map(), config.pools());
+    let find_lineage = move || pools.with_reserve().open_metadata().map(|store| lineage::present(&store));
+    let lineage = if options.metadata_only { 0 } else { spawn_blocking(find_lineage).await?? };
     let snapshot = snapshots::create(client, &name).await?;
     // Off the runtime's thread, which must go on renewing the session.
     let copy = |backups: &[Backup]| {
-        let (target, pools, snapshot) = (folder.clone(), config.pools(), snapshot.clone());
-        let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
-        spawn_blocking(move || copy_out(pools, &target, snapshot, &present, keep))
+        let (folder, pools, snapshot) = (folder.clone(), config.pools(), snapshot.clone());
+        let earlier = backups.iter().map(|backup| backup.index.clone()).collect();
+        let copy_out = CopyOut { folder, pools, snapshot, lineage, earlier, options: options.clone() };
+        spawn_blocking(move || with_threads(|| copy_out.run()))
+    };
+    let free = async |backups: &[Backup]| {
+        let (folder, backups) = (folder.clone(), backups.to_vec());
+        spawn_blocking(move || with_threads(|| sweep(&folder, &backups))).await?
     };
     let mut copied = copy(&backups).await?;
     // A lower number must help on a disk that has no room for one more.
@@ -117,20 +150,25 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
             spawn_blocking(move || verify_in_the_store(&pools, id)).await??;
             spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
             folder.keep_only(&backups)?;
+            free(&backups).await?;
             folder.note_begun(&name)?;
             copy(&backups).await?
         }
         .await;
     }
-    let index = match copied {
-        Ok(index) => index,
+    let Draft { index, new_bytes, lost, has_read_all } = match copied {
+        Ok(draft) => draft,
         Err(error) => {
-            // A backup that has filled the disk must not leave it full.
+            // A backup that has filled the disk must not leave it full. A first one may have taken weeks, and spoils no other.
             _ = folder.keep_only(&backups);
-            remove_unfinished(client, &folder, &backups).await?;
-            // The folder may have had no room to note this one.
-            _ = snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await;
-            _ = folder.forget_begun();
+            if is_for_want_of_room(&error) && !backups.is_empty() {
+                _ = free(&backups).await;
+            }
+            _ = remove_unfinished(client, &folder, &backups).await;
+            // The folder may have had no room to note this one, or may be gone.
+            if snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await.is_ok() {
+                _ = folder.forget_begun();
+            }
             return Err(error);
         }
     };
@@ -141,6 +179,13 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     // The snapshot of a backup that was killed a moment ago may have been taken since. None is taken after this one's.
     remove_unfinished(client, &folder, &backups).await?;
     folder.forget_begun()?;
+    if let Some(first) = lost.first() {
+        bail!(
+            "the data pool has lost {first}, and {} more that files need: run `rankfs check` and `rankfs repair`. {name} has              all the rest, and no older backup was given up",
+            lost.len() - 1
+        );
+    }
+    folder.forget_damage()?;
     spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
     let pools = config.pools().with_reserve();
     let noted = async {
@@ -154,13 +199,21 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     }
     let latest = &backups[backups.len() - 1].index;
     if let Err(error) =
-        orphans::free(client, config.pools().with_reserve(), folder.clone(), latest, earlier_map).await
+        orphans::free(client, config.pools().with_reserve(), folder.as_store(), latest, earlier_map).await
     {
         eprintln!(
             "rankfs: what a repair may have left in the data pool stays until the next backup: {error:#}"
         );
     }
-    Ok(Copied { ranks, bytes: folder.keep_only(&backups)?, kept: snapshots_of(&backups), spared })
+    let bytes = folder.keep_only(&backups)?;
+    // That reads every table and lists every block, so a large folder does it only once a week, or to keep fewer.
+    if !options.metadata_only && (has_read_all || keep != kept_so_far) {
+        let freed = free(&backups).await;
+        freed.with_context(|| {
+            format!("{name} is whole, but nothing was freed: run `rankfs backup --verify`")
+        })?;
+    }
+    Ok(Copied { ranks, bytes, new_bytes, kept: listed(&backups), spared })
 }
 
 fn is_for_want_of_room(error: &anyhow::Error) -> bool {
@@ -176,22 +229,18 @@ fn verify_in_the_store(pools: &Pools, snapshot: SnapshotId) -> Result<()> {
     verified(&images, &store).map(drop)
 }
 
-fn verified(images: &[RankImage], objects: &SharedStore) -> Result<Vec<RankImage>> {
-    in_parallel("verifying", images, |image| {
-        block_on(image.clone().verify::<Ledger>(objects.clone(), |_, _| {}).map_ok(|(image, _)| image))
-            .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))
-    })
+fn listed(backups: &[Backup]) -> Vec<Listed> {
+    let listed =
+        |index: &Index| Listed { snapshot: index.snapshot.clone(), contents: index.contents.clone() };
+    backups.iter().map(|backup| listed(&backup.index)).collect()
 }
 
-fn snapshots_of(backups: &[Backup]) -> Vec<Snapshot> {
-    backups.iter().map(|backup| backup.index.snapshot.clone()).collect()
-}
-
-/// Removes the snapshots that this folder's interrupted backups have left, which would crowd out the finished ones.
+/// Removes the snapshots that this folder's backups have taken and do not need: those of interrupted ones, which would crowd
+/// out the finished, and those of backups that have their own contents.
 async fn remove_unfinished(client: &Client, folder: &Folder, backups: &[Backup]) -> Result<()> {
     let all = snapshots::ask(client, SnapshotRequest::List).await?;
     for snapshot in folder.begun()?.iter().filter_map(|name| all.named(name)) {
-        if backups.iter().all(|backup| backup.index.snapshot.name != snapshot.name) {
+        if backups.iter().all(|it| it.index.snapshot.name != snapshot.name || it.index.contents.is_some()) {
             snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
         }
     }
@@ -207,7 +256,12 @@ async fn give_up_surplus(
 ) -> Result<Vec<String>> {
     let all = snapshots::ask(client, SnapshotRequest::List).await?;
     let times = backups.iter().map(|backup| backup.index.snapshot.time).collect_vec();
-    let surplus = retention::surplus(&times, keep, count_like(BACKUP_PREFIX, &all.snapshots));
+    let has_snapshots = backups.first().is_some_and(|oldest| oldest.index.contents.is_none());
+    let crowd = if has_snapshots { count_like(BACKUP_PREFIX, &all.snapshots) } else { 0 };
+    // One that lacks something is no replacement for those before it.
+    let is_whole = |backup: &Backup| backup.index.contents.as_ref().is_none_or(|it| it.lost == 0);
+    let surplus =
+        retention::surplus(&times, keep, crowd).min(backups.iter().rposition(is_whole).unwrap_or(0));
     let mut spared = Vec::new();
     for backup in backups.drain(..surplus) {
         let Index { snapshot, folder: made_in, .. } = &backup.index;
@@ -224,68 +278,6 @@ async fn give_up_surplus(
         folder.forget(&backup)?;
     }
     Ok(spared)
-}
-
-fn copy_out(
-    pools: Pools,
-    folder: &Arc<Folder>,
-    snapshot: Snapshot,
-    present: &BTreeMap<String, u64>,
-    keep: Option<NonZeroU16>,
-) -> Result<Index> {
-    let store = silence::open_metadata(&pools, Then::Wait)?;
-    let mut map = RankMap::clone(&*block_on(stored_map(&store)).map_err(anyhow::Error::msg)?);
-    for rank in map.living().flat_map(|heir| map.wards_of(heir)) {
-        let part =
-            block_on(Inspector::open(store.clone(), rank)).map(|it| it.and_then(|it| it.image(snapshot.id)));
-        match part {
-            Ok(Some(_)) => anyhow::bail!("rank {rank} has retired meanwhile: back up again"),
-            Err(outage @ Failure::Store(_)) => return Err(outage.into()),
-            _ => {}
-        }
-    }
-    let images = map.living().map(|rank| {
-        let inspector = block_on(Inspector::open(store.clone(), rank))
-            .with_context(|| format!("cannot read the manifest of rank {rank}"))?;
-        Ok(inspector.and_then(|inspector| inspector.image(snapshot.id)))
-    });
-    // A rank that was added after the snapshot has no part in it, and a drain that was ordered since has not begun.
-    let ranks: Vec<RankImage> = images.flatten_ok().collect::<Result<_>>()?;
-    let is_new = |rank| ranks.iter().all(|image| image.rank != rank);
-    let first_new = map.living().find(|&rank| is_new(rank)).map_or(map.ranks.len(), usize::from);
-    if let Some(later) = ranks.iter().find(|image| usize::from(image.rank) > first_new) {
-        anyhow::bail!("rank {} has its part of the snapshot, and rank {first_new} has none", later.rank);
-    }
-    map.ranks.truncate(first_new);
-    map.ranks
-        .iter_mut()
-        .filter(|slot| !slot.service.is_retired())
-        .for_each(|slot| slot.service = Service::Serving);
-
-    let keys: BTreeSet<_> = ranks.iter().flat_map(RankImage::keys).collect();
-    let names = ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
-    let hashes = in_parallel("copying", &names, |name| match present.get(name) {
-        Some(&hash) if folder.read_object(name, hash).is_ok() => Ok(Some(hash)),
-        _ => match block_on(store.load(name)) {
-            Ok((bytes, _)) => folder.write_object(name, &bytes).map(Some),
-            Err(_) if keys.contains(name) => Ok(None),
-            Err(error) => Err(error).context(format!("cannot read {name}")),
-        },
-    })?;
-    // The copies are verified, since the originals may have been read differently, or have changed since.
-    let ranks = verified(&ranks, &(folder.clone() as SharedStore))?;
-    let index = Index {
-        folder: folder.path().to_owned(),
-        pools: pools.places(),
-        cluster: pools.cluster,
-        snapshot,
-        map,
-        ranks,
-        keep,
-        objects: names.into_iter().zip(hashes).filter_map(|(name, hash)| Some((name, hash?))).collect(),
-    };
-    folder.write_draft(&index)?;
-    Ok(index)
 }
 
 /// Gives each thread an equal share of the items, and returns the results in their order.

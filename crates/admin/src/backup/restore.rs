@@ -3,7 +3,7 @@
 use std::{
     net::{TcpStream, ToSocketAddrs},
     path::Path,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     thread,
     time::Duration,
 };
@@ -23,7 +23,8 @@ use rankfs_rank::{Ledger, replace_all_deposits};
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
 use super::{
-    claims,
+    adoption, claims,
+    contents::{left_out::LeftOut, put_back::put_back, with_threads},
     folder::Folder,
     home, in_parallel,
     index::Index,
@@ -56,6 +57,9 @@ pub struct Restored {
     pub snapshot: Snapshot,
     pub ranks: usize,
     pub can_be_undone: bool,
+    pub has_contents: bool,
+    /// The trees whose large files may have no contents.
+    pub left_out: Vec<Vec<u8>>,
 }
 
 /// Restores the folder's backup of this snapshot, or else its latest.
@@ -73,12 +77,25 @@ pub fn restore(
 ) -> Result<Restored> {
     let config = ClusterConfig::load(dir)?;
     let (mut index, folder) = Folder::open_to_read(path)
-        .and_then(|folder| Ok((folder.backup(&config.id, snapshot)?, folder)))
+        .and_then(|folder| Ok((folder.backup(snapshot)?, folder)))
+        .and_then(|(index, folder)| {
+            index.contents.as_ref().map_or_else(|| index.ensure_of(&config.id), |_| Ok(()))?;
+            Ok((index, folder))
+        })
         .with_context(|| format!("cannot restore from {}", path.display()))?;
-    let (folder, pools) = (Arc::new(folder), config.pools().with_reserve());
+    let pools = config.pools().with_reserve();
+    if index.contents.is_some() {
+        pools.claim_data_if_new()?;
+    }
     let (store, data) = silence::watch_both(&pools, pools.open_to_restore()?, Then::Wait);
     ensure_stopped(&config, &store)?;
-    let generation = next_generation(&pools, &store, &data, &index)?;
+    let is_adopted = index.cluster != config.id;
+    if is_adopted {
+        adoption::ensure_allowed(&store, &data, &index.cluster, present)?;
+        // Those were of another authority, and this one may give their names again.
+        (index.map.revoked, index.pools) = (Default::default(), pools.places());
+    }
+    let generation = next_generation(&pools, &store, &data, &index, &folder)?;
 
     for name in index.ranks.iter().flat_map(RankImage::keys) {
         if index.objects.get(&name).is_some_and(|&hash| folder.read_object(&name, hash).is_err()) {
@@ -87,7 +104,26 @@ pub fn restore(
     }
     let objects = index.objects.iter().collect_vec();
     in_parallel("checking", &objects, |(name, hash)| folder.read_object(name, **hash).map(drop))?;
-    in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, Look::AtTheEnd, contents))?;
+    let left_out =
+        index.contents.as_ref().map(|it| LeftOut::of(&folder, it)).transpose()?.unwrap_or_default();
+    let verify = |image: &RankImage, look, contents| verify(image, &folder, &left_out, &data, look, contents);
+    let first_look = if index.contents.is_some() { Contents::MayBeLost } else { contents };
+    let verified =
+        in_parallel("verifying", &index.ranks, |image| Ok(verify(image, Look::AtTheEnd, first_look)?.0));
+    index.ranks = verified?;
+    if let Some(catalog) = &index.contents {
+        if is_adopted {
+            adoption::begin(&pools, &store, &data, &index.cluster)?;
+        }
+        let lost = with_threads(|| put_back(&folder, &index.ranks, (catalog, &left_out), &data))?;
+        if contents == Contents::MustBeWhole && (!lost.is_empty() || catalog.lost > 0) {
+            bail!(
+                "the backup needs {}, which neither it nor the data pool has whole. Nothing was erased. Use another \
+                 backup, or --accept-lost-contents",
+                lost.first().map_or("contents that had been lost before it was made", String::as_str)
+            );
+        }
+    }
     let keeps = present == Present::Keep && replaced::has_a_file_system(&pools, &store)?;
     let kept = keeps.then(|| Replaced::copy(&store)).transpose().context(
         "nothing was erased, since the present file system cannot be kept. Give --yes to lose every change since the backup",
@@ -110,7 +146,7 @@ pub fn restore(
     let named = in_parallel("sealing", &index.ranks, |image| {
         // No file needs what only hidden rows point to, but a repacking reads it.
         block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
-        verify(image, &folder, &data, Look::Sealing(epoch), contents)
+        Ok(verify(image, Look::Sealing(epoch), contents)?.1)
     })?;
     let named = named.into_iter().fold(Named::default(), Named::join);
     let left_over = block_on(data.list_where(Box::new(move |it| named.is_left_over(it))));
@@ -128,7 +164,7 @@ pub fn restore(
     block_on(erase_ranks(&store))?;
     block_on(replace_all_deposits(&store, epoch))?;
     in_parallel("copying", &objects, |(name, hash)| {
-        let bytes = folder.read_object(name, **hash)?.into();
+        let bytes = folder.read_object(name, **hash)?;
         block_on(create_exactly(&store, name, epoch, bytes)).with_context(|| format!("cannot write {name}"))
     })?;
     let ranks = index.ranks.len();
@@ -141,7 +177,9 @@ pub fn restore(
         "another restore has begun meanwhile: let it end, and run one of them again"
     );
     pools.reopen_metadata(&store)?;
-    Ok(Restored { snapshot: index.snapshot, ranks, can_be_undone: keeps })
+    let has_contents = index.contents.is_some();
+    let left_out = index.contents.and_then(|it| it.left_out).map(|(trees, _)| trees).unwrap_or_default();
+    Ok(Restored { snapshot: index.snapshot, ranks, can_be_undone: keeps, has_contents, left_out })
 }
 
 /// Discards the copy of a restore that fails before it has erased anything.
@@ -172,46 +210,49 @@ pub(super) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Res
 /// Reads all of one rank's rows from the folder, while another thread looks for the contents that they name.
 fn verify(
     image: &RankImage,
-    folder: &Arc<Folder>,
+    folder: &Folder,
+    left_out: &LeftOut,
     data: &SharedStore,
     look: Look,
     contents: Contents,
-) -> Result<Named> {
+) -> Result<(RankImage, Named)> {
     let mut named = Named::default();
     named.packs.extend(image.packs().map(|(pack, _)| pack));
     let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
     let (read, lost) = thread::scope(|scope| {
         let lost = scope.spawn(|| {
             let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
-            let lost =
-                batches.into_iter().map(|batch| block_on(find_lost(data, look, batch.map(|it| ((), it)))));
-            lost.flatten_ok().find(|lost| lost.is_err() || contents == Contents::MustBeWhole).transpose()
+            let lost = batches.into_iter().map(|batch| block_on(find_lost(data, look, batch)));
+            let stops = |&(is_promised, ..): &(bool, _, _)| is_promised && contents == Contents::MustBeWhole;
+            lost.flatten_ok().find(|lost| lost.as_ref().map_or(true, stops)).transpose()
         });
         // Sending fails once something is known to be lost.
         let is_wanted = contents == Contents::MustBeWhole || look != Look::AtTheEnd;
-        let look_for = move |needed| _ = is_wanted && sender.send(needed).is_ok();
+        let look_for =
+            move |is_promised: bool, needed| _ = is_wanted && sender.send((is_promised, needed)).is_ok();
         let mut blocks = BlocksInUse::default();
         let visit = |key: &[u8], value: &[u8]| {
             named.see(key, value);
-            blocks
-                .see(key, value)
-                .into_iter()
-                .flat_map(|(_, parts)| parts)
-                .map(Needed::block)
-                .for_each(&look_for)
+            if let Some((file, parts)) = blocks.see(key, value) {
+                let parts = parts.into_iter().map(Needed::block);
+                parts.for_each(|needed| look_for(!left_out.has(file), needed));
+            }
         };
-        let read = block_on(image.clone().verify::<Ledger>(folder.clone(), visit));
-        let read = read.map(|(_, packs)| packs.into_iter().map(Needed::pack).for_each(look_for));
+        let read = block_on(image.clone().verify::<Ledger>(folder.as_store(), visit));
+        let read = read.map(|(image, packs)| {
+            packs.into_iter().for_each(move |pack| look_for(true, Needed::pack(pack)));
+            image
+        });
         (read, lost.join().expect("it does not panic"))
     });
-    read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;
-    if let Some(((), Needed { object, .. }, _)) = lost? {
+    let image = read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;
+    if let Some((_, Needed { object, .. }, _)) = lost? {
         bail!(
             "the backup needs {object}, which the data pool has lost, as it does once a backup's snapshot is removed. \
              Nothing was erased. Use another backup, or --accept-lost-contents"
         );
     }
-    Ok(named)
+    Ok((image, named))
 }
 
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
@@ -221,6 +262,7 @@ fn next_generation(
     store: &SharedStore,
     data: &SharedStore,
     index: &Index,
+    folder: &Folder,
 ) -> Result<Generation> {
     let (mut owner, mut claimed) = (index.pools.clone(), Generation(0));
     for number in 1..=Generation::LAST.0 {
@@ -248,7 +290,11 @@ fn next_generation(
     // A claim may have been lost, and a generation that came twice would give its block ids twice.
     let present = block_on(stored_generation(store));
     let served = block_on(last_epoch(store))?.map(Generation::of);
-    let last = [present, served, index.map.generation()].into_iter().flatten().fold(claimed, Generation::max);
+    // A new data pool has no claims, and the folder's next backup must come after all that it has.
+    let backed_up =
+        folder.indexes()?.into_iter().filter_map(|it| folder.read_index(it).ok()?.index.map.generation());
+    let last = [present, served].into_iter().flatten().chain(backed_up).fold(claimed, Generation::max);
+    let last = last.max(index.map.generation().unwrap_or_default());
     ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);
     Ok(Generation(last.0 + 1))
 }

@@ -213,6 +213,7 @@ impl Plan {
         if holds.keys().filter_map(|rank| self.ranks.get(rank)).any(|it| health_of(it) != Health::Sound) {
             orphans::suspect(&repair.store)?;
         }
+        crate::backup::lineage::end(&repair.store)?;
         for (&rank, hold) in &mut holds {
             let mut salvage =
                 self.ranks.remove(&rank).context("a rank has retired meanwhile: repair again")?;

@@ -30,11 +30,11 @@ pub use self::tree::Top;
 use crate::{output::progress, repair::silence};
 
 /// About 6 MB, and far more than is read in vain at a piece's two ends.
-const ROWS_PER_PIECE: u64 = 128 << 10;
+pub(crate) const ROWS_PER_PIECE: u64 = 128 << 10;
 /// What a join keeps in memory at once.
 const ROUND_BYTES: usize = 512 << 20;
 /// A key's table, and its inode or directory.
-const HEAD_BYTES: usize = 9;
+pub(crate) const HEAD_BYTES: usize = 9;
 
 /// A place in [`Scan::bounds`].
 pub(crate) type Piece = usize;

@@ -10,7 +10,7 @@ mod layout;
 use std::{collections::BTreeSet, fs, path::Path};
 
 use itertools::Itertools;
-use rankfs_admin::backup::BackupIndex;
+use rankfs_admin::backup::{BackupCatalog, BackupIndex};
 use rankfs_database::{FrameLabel, PackPointer};
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
@@ -31,6 +31,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
     layouts.add::<BackupIndex<RankMap8>>("backup index 4");
     layouts.add::<BackupIndex>("backup index 5");
+    layouts.add::<BackupCatalog>("backup contents");
     layouts.add::<FrameLabel>("journal frame");
     layouts.add::<Edit>("journal record");
     layouts.add::<Ledger>("ledger");

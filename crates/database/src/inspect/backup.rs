@@ -1,8 +1,8 @@
 //! One rank's share of a backup, and putting that back.
 //!
-//! A backup is a copy of a snapshot's tables and ledger. Its packs stay in the data pool, where the snapshot keeps them.
+//! It is a snapshot's tables and ledger, and a list of the packs that those point into.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -10,13 +10,14 @@ use rankfs_proto::{RankId, ids::Generation, snapshot::SnapshotId, time::HOLDER_L
 use rankfs_store::{SharedStore, create_exactly};
 use serde::{Deserialize, Serialize};
 
-use super::Inspector;
+use super::{Inspector, RankRows, packs::PATIENCE};
 use crate::{
-    Failure, Ledger,
+    Failure, Key, Ledger,
     journal::Position,
     manifest::{Manifest, wrap},
     objects::{Id, Object, Objects, PREFIX},
-    pack::Pointer,
+    pack::{PackId, PackStore, Pointer, tail_of},
+    table::StoredTable,
 };
 
 const DELETIONS_AT_ONCE: usize = 32;
@@ -26,6 +27,20 @@ const DELETIONS_AT_ONCE: usize = 32;
 pub struct RankImage {
     pub rank: RankId,
     manifest: Manifest,
+}
+
+/// How many bytes of each pack some tables of one rank point to, in hidden rows too.
+#[derive(Default)]
+pub struct PackUse(BTreeMap<PackId, u64>);
+
+impl PackUse {
+    pub fn count(&mut self, tail: Pointer) {
+        *self.0.entry(tail.pack).or_default() += u64::from(tail.length);
+    }
+
+    pub fn add(&mut self, other: PackUse) {
+        other.0.into_iter().for_each(|(pack, bytes)| *self.0.entry(pack).or_default() += bytes);
+    }
 }
 
 impl Inspector {
@@ -59,6 +74,65 @@ impl RankImage {
     /// The names of the packs that any of its rows points into, hidden ones included, each with its length.
     pub fn packs(&self) -> impl Iterator<Item = (String, u32)> {
         self.manifest.packs.lengths().map(|(pack, length)| (Object::Pack(pack).name(self.rank), length))
+    }
+
+    pub fn table_bytes(&self) -> u64 {
+        self.manifest.tables.iter().map(|table| table.bytes).sum()
+    }
+
+    /// With only the tables that `other` lacks. Tables never change, so no row outside those of the two differs between them.
+    pub fn without_tables_of(&self, other: Option<&RankImage>) -> RankImage {
+        let identity = |table: &StoredTable| (table.id, table.first.clone(), table.last.clone());
+        let shared: BTreeSet<_> = other.iter().flat_map(|it| &it.manifest.tables).map(identity).collect();
+        let mut image = self.clone();
+        image.manifest.tables.retain(|table| !shared.contains(&identity(table)));
+        image
+    }
+
+    pub async fn rows(&self, store: SharedStore) -> Result<RankRows, Failure> {
+        let objects = Objects { store, rank: self.rank };
+        Inspector { objects, manifest: self.manifest.clone(), epoch: 0 }.rows(&[], None).await
+    }
+
+    /// Does to its list of packs what [`verify`](Self::verify) does, from an earlier image's list and the tables in which the
+    /// two differ. That is exact, since each pointer is in one table.
+    pub fn recount_packs(
+        &mut self,
+        earlier: Option<&RankImage>,
+        of_its_own: PackUse,
+        of_the_earliers_own: PackUse,
+    ) -> Result<(), Failure> {
+        let mut used = of_its_own;
+        for (pack, live) in earlier.iter().flat_map(|it| it.manifest.packs.all()) {
+            *used.0.entry(pack).or_default() += u64::from(live);
+        }
+        let name = |pack| Object::Pack(pack).name(self.rank);
+        for (pack, dropped) in of_the_earliers_own.0 {
+            let bytes = used.0.entry(pack).or_default();
+            let miscounted = || Failure::Damaged(format!("the last backup has miscounted {}", name(pack)));
+            *bytes = bytes.checked_sub(dropped).ok_or_else(miscounted)?;
+        }
+        let live =
+            used.0.into_iter().filter(|(_, bytes)| *bytes > 0).map(|(pack, bytes)| (pack, bytes as u32));
+        self.manifest.packs.recount(&live.collect()).map_err(|pack| Failure::Missing(name(pack)))
+    }
+
+    pub fn pack_of(&self, tail: Pointer) -> String {
+        Object::Pack(tail.pack).name(self.rank)
+    }
+
+    /// Visits each row's key with its tail, which is None if that is missing or damaged.
+    pub async fn read_tails(
+        &self,
+        packs: SharedStore,
+        wanted: Vec<(Pointer, Key)>,
+        mut visit: impl FnMut(&Key, Pointer, Option<Vec<u8>>) + Send,
+    ) -> Result<(), Failure> {
+        let (data, secret) = (Objects { store: packs, rank: self.rank }, self.manifest.packs.secret);
+        let store = PackStore { data, secret: secret.unwrap_or_default(), patience: PATIENCE };
+        store
+            .read_each(wanted, |at, key, opened| visit(key, at, opened.and_then(|it| tail_of(key, it))))
+            .await
     }
 
     pub async fn ledger<L: Ledger>(&self, store: SharedStore) -> Result<L, Failure> {

@@ -10,10 +10,10 @@ mod ranges;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use backup::{RankImage, erase_ranks, find_a_holder, last_epoch};
+pub use backup::{PackUse, RankImage, erase_ranks, find_a_holder, last_epoch};
 pub use packs::{LostTail, PackReport};
 pub use past::Past;
-pub use ranges::{LoadedRange, RankRows};
+pub use ranges::{LoadedRange, RankRows, StoredRow};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::{SharedStore, StoreError};
 use serde::de::DeserializeOwned;

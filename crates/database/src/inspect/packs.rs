@@ -14,7 +14,7 @@ use crate::{
     table::read::Version,
 };
 
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A row whose tail cannot be read.
 #[derive(Debug, PartialEq, Eq)]

@@ -79,22 +79,28 @@ impl RankRows {
         stored.chain(recent.map(|row| (row.key, RECENT_ROWS_PER_MARK as u64)))
     }
 
-    /// The blocks that may have rows in the range, in order, each with the part of the range that its table speaks for.
+    /// The blocks that may have rows in the ranges, in order, each with the first key that its table speaks for.
     async fn load_layer<'a>(
         &self,
         layer: &'a [(StoredTable, Arc<Block>)],
-        range: Range<&'a [u8]>,
+        ranges: &[Range<&'a [u8]>],
     ) -> Fallible<Vec<LoadedBlock<'a>>> {
-        let tables = layer[layer.partition_point(|(table, _)| *table.last < *range.start)..].iter();
-        let partitions =
-            tables.take_while(|(table, _)| *table.first < *range.end).flat_map(|(table, root)| {
-                let from = range.start.max(&table.first);
-                children(root, from..range.end)
-                    .map(move |partition| (table, from, Extent::of(root, partition)))
-            });
-        let loads = partitions.map(async |(table, from, extent)| {
-            let index = table.id.read_index(&self.objects, extent).await?;
-            let mask: Mask = children(&index.directory, from..range.end).map(|block| 1 << block).sum();
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for range in ranges {
+            let tables =
+                layer.iter().enumerate().skip(layer.partition_point(|(it, _)| *it.last < *range.start));
+            for (number, (table, root)) in tables.take_while(|(_, (table, _))| *table.first < *range.end) {
+                let part = range.start.max(&table.first)..range.end;
+                for partition in children(root, part.clone()) {
+                    partitions.entry((number, partition)).or_default().push(part.clone());
+                }
+            }
+        }
+        let loads = partitions.into_iter().map(async |((number, partition), parts)| {
+            let (table, root) = &layer[number];
+            let index = table.id.read_index(&self.objects, Extent::of(root, partition)).await?;
+            let wanted = parts.iter().flat_map(|part| children(&index.directory, part.clone()));
+            let (mask, from) = (wanted.fold(0, |mask: Mask, block| mask | 1 << block), parts[0].start);
             let blocks = table.id.read_blocks(&self.objects, &index.select(mask), unpack).await?;
             Fallible::Ok(blocks.into_iter().map(move |(_, bytes)| LoadedBlock { bytes, from }))
         });
@@ -141,10 +147,21 @@ fn rows_in<'a>(blocks: &'a [LoadedBlock], rank: RankId) -> impl Iterator<Item = 
     })
 }
 
-/// All that some ranks have in one range of keys, in memory.
+/// All that some ranks have in one range of keys, or in a few, in memory.
 pub struct LoadedRange<'a> {
-    range: Range<&'a [u8]>,
+    ranges: Vec<Range<&'a [u8]>>,
     ranks: Vec<(&'a RankRows, Vec<Vec<LoadedBlock<'a>>>)>,
+}
+
+/// One version of a row.
+pub struct StoredRow<'a> {
+    pub rank: RankId,
+    pub key: &'a [u8],
+    /// Without its packed tail. None for a tombstone.
+    pub head: Option<&'a [u8]>,
+    pub tail: Option<Pointer>,
+    /// The rank has a newer version.
+    pub is_hidden: bool,
 }
 
 impl<'a> Keyed<'a> for (Row<'a>, RankId) {
@@ -155,30 +172,55 @@ impl<'a> Keyed<'a> for (Row<'a>, RankId) {
 
 impl<'a> LoadedRange<'a> {
     pub async fn load(ranks: &'a [RankRows], range: Range<&'a [u8]>) -> Result<LoadedRange<'a>, Failure> {
+        LoadedRange::load_several(ranks, vec![range]).await
+    }
+
+    /// The ranges are in order, and do not overlap.
+    pub async fn load_several(
+        ranks: &'a [RankRows],
+        ranges: Vec<Range<&'a [u8]>>,
+    ) -> Result<LoadedRange<'a>, Failure> {
         let ranks = ranks.iter().map(async |rows| {
-            let layers = rows.layers.iter().map(|layer| rows.load_layer(layer, range.clone()));
+            let layers = rows.layers.iter().map(|layer| rows.load_layer(layer, &ranges));
             Fallible::Ok((rows, try_join_all(layers).await?))
         });
         let ranks = try_join_all(ranks).await?;
-        Ok(LoadedRange { range, ranks })
+        Ok(LoadedRange { ranges, ranks })
     }
 
     /// Visits the live rows by key, and then by rank. A value may lack its tail.
     pub fn visit(&self, mut visit: impl FnMut(RankId, &[u8], &[u8])) {
+        self.visit_stored(|row| {
+            if let Some(head) = row.head.filter(|_| !row.is_hidden) {
+                visit(row.rank, row.key, head);
+            }
+        });
+    }
+
+    /// The same for all versions, the newest first.
+    #[inline]
+    pub fn visit_stored(&self, mut visit: impl FnMut(StoredRow)) {
+        let Some(mut range) = self.ranges.first() else { return };
         let mut sources: Vec<Source<_>> = Vec::new();
         for (rows, layers) in &self.ranks {
             let rank = rows.rank();
-            sources.push(Box::new(rows.recent.rows_from(self.range.start).map(move |row| (row, rank))));
+            sources.push(Box::new(rows.recent.rows_from(range.start).map(move |row| (row, rank))));
             sources.extend(layers.iter().map(|blocks| Box::new(rows_in(blocks, rank)) as _));
         }
-        let (mut merged, mut last_rank) = (Merge::new(sources), 0);
-        while let Some(((row, rank), has_same_key)) = merged.next_version()
-            && row.key < self.range.end
-        {
+        let (mut merged, mut last_rank, mut later) = (Merge::new(sources), 0, self.ranges[1..].iter());
+        // Between two ranges, a row that would hide another may not have been loaded.
+        let mut is_inside = true;
+        while let Some(((row, rank), has_same_key)) = merged.next_version() {
+            while row.key >= range.end {
+                let Some(next) = later.next() else { return };
+                (range, is_inside) = (next, false);
+            }
+            is_inside = is_inside || range.start <= row.key;
             let is_hidden = std::mem::replace(&mut last_rank, rank) == rank && has_same_key;
-            if let Some(value) = row.value.filter(|_| !is_hidden) {
-                let packed = row.is_packed.then(|| Pointer::split(value)).flatten();
-                visit(rank, row.key, packed.map_or(value, |(_, head)| head));
+            if is_inside {
+                let packed = row.value.filter(|_| row.is_packed).and_then(Pointer::split);
+                let (head, tail) = (packed.map(|(_, head)| head).or(row.value), packed.map(|(tail, _)| tail));
+                visit(StoredRow { rank, key: row.key, head, tail, is_hidden });
             }
         }
     }

@@ -1,62 +1,163 @@
-//! `rankfs backup`: copies the metadata to a folder while the cluster serves.
+//! `rankfs backup`: copies the file system to a folder while the cluster serves, and reads such folders.
 
 use std::{
-    num::NonZeroU16,
+    ffi::OsString,
+    num::{NonZeroU16, NonZeroU64},
+    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use indicatif::BinaryBytes;
+use itertools::Itertools;
 use rankfs_admin::{
-    backup::{self, Copied, back_up},
-    output::say,
+    backup::{self, Copied, Fetched, Listed, Options, Verified, back_up},
+    local_paths::refuse_users_links,
+    output::{say, table},
 };
 use rankfs_proto::snapshot::MAX_SNAPSHOTS;
+use tokio::task::spawn_blocking;
 
-use super::{session, snapshot, typed_path};
+use super::{session, snapshot, typed_path, values};
+
+/// Of one backup's problems. A lost disk may have had millions of blocks.
+const MOST_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Files' contents are not copied. The backup takes a snapshot, which keeps them in the data pool.\n\
-    A later backup to the same folder copies only what has changed. The folder gives up its oldest backups, and their snapshots, by itself."
+    after_help = "A later backup to the same folder copies only what that lacks, so one that was interrupted goes on where it \
+    stopped.\nThe folder gives up its oldest backups by itself. --list, --verify and --fetch need no cluster.",
+    group = clap::ArgGroup::new("reading").args(["list", "verify", "fetch"]).conflicts_with_all(["metadata_only", "exclude", "keep", "rate"]),
+    group = clap::ArgGroup::new("of_one").args(["verify", "fetch"]),
 )]
 pub struct Args {
     /// A folder outside the file system: a new one, or one with earlier backups
     folder: PathBuf,
+    /// Copy no contents. A snapshot then keeps them in the data pool, and they are lost with that
+    #[arg(long)]
+    metadata_only: bool,
+    /// Leave out the contents of the files below this directory, which is a path from the root. It may be repeated
+    #[arg(long, value_name = "PATH", conflicts_with = "metadata_only")]
+    exclude: Vec<OsString>,
     /// How many backups the folder keeps from now on [default: 7, and all that were its latest in the last two days]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..MAX_SNAPSHOTS as i64))]
     keep: Option<u16>,
-    /// Make none, and show those that it has. The cluster may be down
-    #[arg(long, conflicts_with = "keep")]
+    /// Read no more from the cluster in a second, such as 200M
+    #[arg(long, value_name = "BYTES", value_parser = rate)]
+    rate: Option<NonZeroU64>,
+    /// Make none, and show those that it has
+    #[arg(long)]
     list: bool,
+    /// Make none, and read every byte of those that it has against its digest
+    #[arg(long)]
+    verify: bool,
+    /// Make none, and copy this file or tree out of the latest. It is a path from the root
+    #[arg(long, value_name = "PATH", requires = "to")]
+    fetch: Option<OsString>,
+    /// The new local name for what is fetched
+    #[arg(long, value_name = "NEW", requires = "fetch")]
+    to: Option<PathBuf>,
+    /// Which backup to verify or fetch from, by the name that --list shows
+    #[arg(long, value_name = "NAME", requires = "of_one")]
+    snapshot: Option<String>,
 }
 
-pub async fn run(dir: &Path, Args { folder, keep, list }: Args) -> Result<()> {
-    rankfs_admin::local_paths::refuse_users_links(&folder)?;
-    if list {
-        let backups = backup::list(dir, &folder)?;
-        ensure!(!backups.is_empty(), "{} has no finished backup", folder.display());
-        return say(snapshot::as_table(&backups));
+fn rate(text: &str) -> Result<NonZeroU64> {
+    let bytes = values::size(text.trim().trim_end_matches("/s"))?;
+    NonZeroU64::new(bytes)
+        .filter(|_| bytes >= 64 << 10)
+        .context("it is in bytes a second, and must be 64K at least")
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let Args { folder, metadata_only, exclude, keep, rate, snapshot, .. } = args;
+    refuse_users_links(&folder)?;
+    if args.list {
+        return spawn_blocking(move || list(&folder)).await?;
+    } else if args.verify {
+        return spawn_blocking(move || verify(&folder, snapshot.as_deref())).await?;
+    } else if let Some((path, to)) = args.fetch.zip(args.to) {
+        return spawn_blocking(move || fetch(&folder, snapshot.as_deref(), path.as_bytes(), &to)).await?;
     }
     typed_path::refuse_own_mounts(dir, &folder)
         .with_context(|| format!("cannot back up to {}", folder.display()))?;
+    let left_out = exclude.into_iter().map(OsString::into_vec).collect();
+    let options =
+        Options { metadata_only, keep: keep.and_then(NonZeroU16::new), left_out, bytes_per_second: rate };
     session::as_admin(dir, async |paths| {
-        let Copied { ranks, kept, bytes, spared } =
-            back_up(dir, paths.client(), &folder, keep.and_then(NonZeroU16::new)).await?;
+        let Copied { ranks, kept, bytes, new_bytes, spared } =
+            back_up(dir, paths.client(), &folder, options.clone()).await?;
         for name in spared {
             eprintln!(
                 "rankfs: a backup that this folder has given up was made in another. Its snapshot {name} stays: \
                  remove it if that folder is gone"
             );
         }
-        say(format_args!(
-            "{} has the metadata of {ranks} ranks, in {} MiB. The snapshot {} keeps the files' contents for it.\n\
-             Backups in the folder: {}, the oldest from {}.",
-            folder.display(),
-            bytes.div_ceil(1 << 20),
-            kept[kept.len() - 1].name,
-            kept.len(),
-            snapshot::taken(&kept[0]),
-        ))
+        let (folder, name) = (folder.display(), &kept[kept.len() - 1].snapshot.name);
+        say(match metadata_only {
+            true => format!(
+                "{folder} has the metadata of {ranks} ranks, in {} MiB. The snapshot {name} keeps the files' contents for it.",
+                bytes.div_ceil(1 << 20)
+            ),
+            false => format!("{folder} has {name}, with the files' contents. It lacked {}.", BinaryBytes(new_bytes)),
+        })?;
+        say(format_args!("Backups in the folder: {}, the oldest from {}.", kept.len(), snapshot::taken(&kept[0].snapshot)))
     })
     .await
+}
+
+fn list(folder: &Path) -> Result<()> {
+    let backups = backup::list(folder)?;
+    ensure!(!backups.is_empty(), "{} has no finished backup", folder.display());
+    if backups.iter().all(|backup| backup.contents.is_none()) {
+        return say(snapshot::as_table(&backups.into_iter().map(|backup| backup.snapshot).collect_vec()));
+    }
+    let row = |Listed { snapshot, contents }| {
+        let contents = contents.map_or("none".to_owned(), |contents| {
+            let trees = contents
+                .left_out
+                .iter()
+                .flat_map(|(trees, _)| trees)
+                .map(|it| values::printable(it).into_owned());
+            let lacking = trees.chain((contents.lost > 0).then(|| "what was lost".to_owned())).join(", ");
+            if lacking.is_empty() { "all".to_owned() } else { format!("all but {lacking}") }
+        });
+        [snapshot.name.clone(), snapshot::taken(&snapshot), contents]
+    };
+    say(table(["NAME", "TAKEN", "CONTENTS"], backups.into_iter().map(row)))
+}
+
+fn verify(folder: &Path, snapshot: Option<&str>) -> Result<()> {
+    let Verified { backups, without_contents, bytes } = backup::verify(folder, snapshot)?;
+    for (name, problems) in &backups {
+        match problems.len() {
+            0 => say(format_args!("{name} is whole"))?,
+            count => say(format_args!("{name} is damaged, in {count} places:"))?,
+        }
+        problems.iter().take(MOST_SHOWN).try_for_each(|problem| say(format_args!("  {problem}")))?;
+    }
+    let damaged = backups.iter().filter(|(_, problems)| !problems.is_empty()).count();
+    ensure!(
+        damaged == 0,
+        "{damaged} of {} backups are damaged. The next backup copies again what the cluster still has",
+        backups.len()
+    );
+    if without_contents > 0 {
+        say(format_args!(
+            "{without_contents} of them have only the metadata, so their contents were not read."
+        ))?;
+    }
+    say(format_args!("{} were read.", BinaryBytes(bytes)))
+}
+
+fn fetch(folder: &Path, snapshot: Option<&str>, path: &[u8], to: &Path) -> Result<()> {
+    refuse_users_links(to)?;
+    let Fetched { names, bytes, problems } = backup::fetch(folder, snapshot, path, to)?;
+    problems.iter().for_each(|problem| eprintln!("rankfs: {problem}"));
+    ensure!(
+        problems.is_empty(),
+        "{} names are missing or lack attributes, and the other {names} are whole",
+        problems.len()
+    );
+    say(format_args!("{} has {names} names, and {}.", to.display(), BinaryBytes(bytes)))
 }

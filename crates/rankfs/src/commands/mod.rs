@@ -109,9 +109,9 @@ enum Command {
     /// Take, list, schedule or remove snapshots of the whole file system
     #[command(subcommand)]
     Snapshot(snapshot::Args),
-    /// Copy the metadata to a folder, while the cluster serves
+    /// Copy the file system to a folder, while the cluster serves
     Backup(backup::Args),
-    /// Put a backup of the metadata into a stopped cluster
+    /// Put a backup into a stopped cluster
     Restore(restore::Args),
     /// Copy a tree in, or bulk-load names without contents, while the cluster serves
     Import(import::Args),

@@ -1,4 +1,4 @@
-//! `rankfs restore`: puts a backup of the metadata into a stopped cluster, or takes that back.
+//! `rankfs restore`: puts a backup into a stopped cluster, or takes that back.
 
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,8 @@ use tokio::task::spawn_blocking;
 #[command(
     after_help = "The file system goes back to the backup, and loses all other snapshots. Unless --yes is given, \
     what it replaces\nis first copied within the metadata pool, and --undo goes back to that.\n\
-    The metadata pool must exist, and may be empty. The data pool must be the one that the cluster had."
+    The pools must exist, and may be empty. With --yes, the cluster may be a new one that has no files.\n\
+    A backup of only the metadata needs the cluster and the data pool that it was made from."
 )]
 pub struct Args {
     /// A folder that `rankfs backup` has filled
@@ -27,7 +28,7 @@ pub struct Args {
     // Off by default. It brings back the names and the whole files of a backup that would be refused, so there is
     // no gain to measure. It is off because such a backup would otherwise replace a healthy cluster unnoticed. Turn
     // it on when no better backup is left. See journal bug-F2.
-    /// Go on though the data pool has lost some of the files' contents. Those files will give EIO
+    /// Go on though some of the files' contents are lost. Those files will give EIO
     #[arg(long)]
     accept_lost_contents: bool,
     /// Erase for good what the metadata pool has now
@@ -52,13 +53,27 @@ pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents, yes,
     };
     let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
     let present = if yes { Present::Erase } else { Present::Keep };
-    let Restored { snapshot, ranks, can_be_undone } =
+    let Restored { snapshot, ranks, can_be_undone, has_contents, left_out } =
         spawn_blocking(move || restore(&dir, &folder, snapshot.as_deref(), contents, present)).await??;
     let taken = super::snapshot::taken(&snapshot);
     say(format_args!(
-        "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh.\n\
-         The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."
+        "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh."
     ))?;
+    say(match has_contents {
+        true => format!(
+            "The snapshot `{RESTORED}` keeps all that the data pool has now. Remove it once you are content, and want no \
+             earlier backup of only the metadata."
+        ),
+        false => format!(
+            "The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."
+        ),
+    })?;
+    for tree in left_out {
+        let tree = super::values::printable(&tree);
+        say(format_args!(
+            "{tree} was left out. Its files give EIO unless the data pool still has them: remove those."
+        ))?;
+    }
     if can_be_undone {
         say(
             "Until then all later work is kept too, out of sight: `rankfs restore --undo --yes` goes back to it.",

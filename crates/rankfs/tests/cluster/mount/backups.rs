@@ -1,4 +1,4 @@
-//! Backups of the metadata, and restores after its pool is lost.
+//! Backups of only the metadata, and restores after its pool is lost. `cases/backups.py` has those with contents.
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
@@ -60,12 +60,12 @@ fn a_restore_gives_back_the_tree_with_its_contents_though_they_were_deleted_and_
         cp -a "$SOURCE/crates/proto" original/tree
         head -c 3000000 /dev/urandom > original/large
         cp -a original/large a/; cp -a original/tree a/one/
-        $RANKFS backup copy
+        $RANKFS backup copy --metadata-only
         echo later > a/one/tree/later; cp a/one/tree/later original/tree/
         exec 3<a/large; flock 3
-        $RANKFS backup copy --keep 1
+        $RANKFS backup copy --metadata-only --keep 1
         test "$($RANKFS snapshot list | grep -c backup-)" = 1
-        if $RANKFS backup original || $RANKFS restore copy; then exit 1; fi
+        if $RANKFS backup original --metadata-only || $RANKFS restore copy; then exit 1; fi
         exec 3<&-
         rm -r a/one/tree a/large
     "#);
@@ -101,9 +101,9 @@ fn yesterdays_copy_of_a_folder_restores_and_so_does_each_backup_that_the_folder_
     let mounts = Mounts::start();
     mounts.sh(r#"
         for day in monday tuesday; do head -c 200000 /dev/urandom > $day; done
-        cp monday a/file; $RANKFS backup nightly; cp -a nightly copy
-        cp tuesday a/file; $RANKFS backup nightly; rm a/file
-        for _ in {1..8}; do $RANKFS backup nightly; done
+        cp monday a/file; $RANKFS backup nightly --metadata-only; cp -a nightly copy
+        cp tuesday a/file; $RANKFS backup nightly --metadata-only; rm a/file
+        for _ in {1..8}; do $RANKFS backup nightly --metadata-only; done
     "#);
     mounts.await_collection();
     mounts.restore("copy");
@@ -117,12 +117,13 @@ fn yesterdays_copy_of_a_folder_restores_and_so_does_each_backup_that_the_folder_
 #[test]
 fn a_folder_remembers_how_many_backups_it_keeps_and_frees_all_of_the_others() {
     let mounts = Mounts::start();
-    mounts.sh("head -c 200000 /dev/urandom > a/file; $RANKFS backup copy --keep 2; rm a/file");
+    mounts
+        .sh("head -c 200000 /dev/urandom > a/file; $RANKFS backup copy --metadata-only --keep 2; rm a/file");
     mounts.await_collection();
     assert_eq!(mounts.blocks_stored().len(), 1);
     mounts.sh(r#"
         first=$(ls copy/rank.0.ledger.*)
-        for _ in 1 2 3; do touch a/$RANDOM; $RANKFS backup copy; done
+        for _ in 1 2 3; do touch a/$RANDOM; $RANKFS backup copy --metadata-only; done
         test ! -e $first
         test "$($RANKFS backup copy --list | grep -c backup-)" = 2
         test "$($RANKFS backup copy --list)" = "$($RANKFS snapshot list)"
@@ -133,10 +134,12 @@ fn a_folder_remembers_how_many_backups_it_keeps_and_frees_all_of_the_others() {
 #[test]
 fn a_damaged_index_is_never_passed_over_and_costs_only_its_own_backup() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy; touch a/later; $RANKFS backup copy");
+    mounts.sh("$RANKFS backup copy --metadata-only; touch a/later; $RANKFS backup copy --metadata-only");
     let names = mounts.sh("$RANKFS backup copy --list | grep -o 'backup-[0-9]*'");
     let [first, second] = names.lines().collect::<Vec<_>>()[..] else { panic!("{names}") };
-    mounts.sh(&format!("echo >> copy/rankfs-backup.{second}; if $RANKFS backup copy; then exit 1; fi"));
+    mounts.sh(&format!(
+        "echo >> copy/rankfs-backup.{second}; if $RANKFS backup copy --metadata-only; then exit 1; fi"
+    ));
     mounts.stop();
     mounts.refuses_to_restore("copy", &format!("{second}, for it is damaged"));
     mounts.refuses_to_restore("copy --snapshot backup-1", "it has no backup");
@@ -148,13 +151,13 @@ fn a_damaged_index_is_never_passed_over_and_costs_only_its_own_backup() {
 fn a_damaged_backup_is_refused_before_anything_is_changed_and_the_next_backup_mends_it() {
     let mounts = Mounts::start();
     mounts.sh(r#"
-        $RANKFS backup copy; touch a/since; sync a/since
+        $RANKFS backup copy --metadata-only; touch a/since; sync a/since
         for table in copy/rank.0.table.*; do echo >> $table; done
     "#);
     mounts.stop();
     mounts.refuses_to_restore("copy", "is damaged");
     mounts.start_again();
-    mounts.sh("test -e a/since; $RANKFS backup copy");
+    mounts.sh("test -e a/since; $RANKFS backup copy --metadata-only");
     mounts.stop();
     mounts.sh("$RANKFS restore copy");
 }
@@ -162,7 +165,7 @@ fn a_damaged_backup_is_refused_before_anything_is_changed_and_the_next_backup_me
 #[test]
 fn a_restored_table_has_its_keys_again_and_a_restore_does_without_damaged_ones() {
     let mounts = Mounts::start();
-    mounts.sh("touch a/{1..200} a/one/{1..200}; $RANKFS backup copy; test -n \"$(ls copy/rank.1.keys.*)\"");
+    mounts.sh("touch a/{1..200} a/one/{1..200}; $RANKFS backup copy --metadata-only; test -n \"$(ls copy/rank.1.keys.*)\"");
     mounts.sh("for keys in copy/rank.1.keys.*; do echo >> $keys; done");
     mounts.stop();
     mounts.sh("$RANKFS restore copy");
@@ -174,7 +177,7 @@ fn a_restored_table_has_its_keys_again_and_a_restore_does_without_damaged_ones()
 #[test]
 fn a_restore_erases_a_pool_of_many_objects() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy");
+    mounts.sh("$RANKFS backup copy --metadata-only");
     mounts.stop();
     let store = mounts.cluster.config().unwrap().store.open_metadata().unwrap();
     for number in 0..400 {
@@ -189,14 +192,14 @@ fn older_and_newer_backups_outlast_the_restore_of_another_and_its_replacement() 
     let mounts = Mounts::start();
     mounts.sh(r#"
         for file in early late; do head -c 200000 /dev/urandom > $file; done
-        cp early late a/; $RANKFS backup monday; rm a/early
+        cp early late a/; $RANKFS backup monday --metadata-only; rm a/early
     "#);
     mounts.await_collection();
-    mounts.sh("$RANKFS backup tuesday; $RANKFS backup wednesday");
+    mounts.sh("$RANKFS backup tuesday --metadata-only; $RANKFS backup wednesday --metadata-only");
     mounts.restore("tuesday");
     mounts.sh("test ! -e a/early; rm a/late");
     mounts.await_collection();
-    mounts.sh("$RANKFS backup tuesday --keep 1");
+    mounts.sh("$RANKFS backup tuesday --metadata-only --keep 1");
     mounts.await_collection();
     mounts.restore("wednesday");
     mounts.sh("cmp late a/late");
@@ -209,7 +212,7 @@ fn a_backup_whose_contents_are_gone_is_refused_and_check_finds_them_missing() {
     let mounts = Mounts::start();
     mounts.sh(r#"
         head -c 200000 /dev/urandom > a/one/large
-        $RANKFS backup aside; rm a/one/large
+        $RANKFS backup aside --metadata-only; rm a/one/large
         $RANKFS snapshot remove --yes $($RANKFS snapshot list | grep -o 'backup-[0-9]*')
     "#);
     eventually("the block is deleted", || mounts.blocks_stored().is_empty());
@@ -226,7 +229,7 @@ fn what_a_restore_needs_outlasts_the_deletions_of_earlier_holders_and_not_those_
     let mounts = Mounts::start();
     mounts.sh(r#"
         head -c 200000 /dev/urandom > large; head -c 5000 large > small
-        cp large small a/; $RANKFS backup copy
+        cp large small a/; $RANKFS backup copy --metadata-only
     "#);
     mounts.stop();
     mounts.sh("$RANKFS restore copy");
@@ -247,7 +250,7 @@ fn what_a_restore_needs_outlasts_the_deletions_of_earlier_holders_and_not_those_
 #[test]
 fn a_backup_whose_block_has_lost_its_last_bytes_is_refused() {
     let mounts = Mounts::start();
-    mounts.sh("head -c 200000 /dev/urandom > a/large; $RANKFS backup copy");
+    mounts.sh("head -c 200000 /dev/urandom > a/large; $RANKFS backup copy --metadata-only");
     mounts.stop();
     mounts.sh(&format!("truncate -s -20 {}/data/*/block.*", mounts.store_folder().display()));
     mounts.refuses_to_restore("copy", "needs block.");
@@ -260,7 +263,7 @@ fn check_names_a_flipped_byte_in_what_a_backup_or_a_successor_would_need() {
     mounts.sh(r#"
         head -c 200000 /dev/urandom > a/large; head -c 5000 /dev/urandom > a/small
         $RANKFS credential issue stolen --out kit; $RANKFS credential revoke stolen
-        $RANKFS backup copy; $RANKFS check
+        $RANKFS backup copy --metadata-only; $RANKFS check
     "#);
     let in_the_backup =
         |kind: &str| mounts.sh(&format!("cd copy; ls rank.0.{kind}.* | tail -n 1")).trim().to_owned();
@@ -289,7 +292,7 @@ fn check_names_a_flipped_byte_in_what_a_backup_or_a_successor_would_need() {
 #[test]
 fn no_generation_comes_twice_though_the_data_pool_has_lost_its_record_of_one() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy");
+    mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
         mounts.sh("touch a/new; stat -c %i a/new >> inodes");
@@ -301,7 +304,7 @@ fn no_generation_comes_twice_though_the_data_pool_has_lost_its_record_of_one() {
 #[test]
 fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy");
+    mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
         mounts.sh("touch a/new; stat -c %i a/new >> inodes");
@@ -314,7 +317,7 @@ fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
 #[test]
 fn no_generation_comes_twice_though_only_the_journals_are_left_to_tell() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy");
+    mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
         mounts.sh("touch a/new; stat -c %i a/new >> inodes");
@@ -328,7 +331,7 @@ fn no_generation_comes_twice_though_only_the_journals_are_left_to_tell() {
 #[test]
 fn a_backup_whose_pack_is_gone_is_refused() {
     let mounts = Mounts::start();
-    mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy");
+    mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy --metadata-only");
     mounts.stop();
     mounts.sh(&format!("rm {}/data/*/rank.0.pack.*", mounts.store_folder().display()));
     mounts.refuses_to_restore("copy", "needs rank.0.pack.");
@@ -339,10 +342,10 @@ fn a_backup_leaves_a_folder_alone_that_another_is_using_and_spares_the_snapshot_
  {
     let mounts = Mounts::start();
     let said =
-        mounts.sh("$RANKFS backup copy; flock copy/rankfs-backup.lock $RANKFS backup copy 2>&1 || true");
+        mounts.sh("$RANKFS backup copy --metadata-only; flock copy/rankfs-backup.lock $RANKFS backup copy --metadata-only 2>&1 || true");
     assert!(said.contains("another backup or restore is using it"), "{said}");
     mounts.sh(r#"
-        cp -a copy other; $RANKFS backup other --keep 1; $RANKFS backup other
+        cp -a copy other; $RANKFS backup other --metadata-only --keep 1; $RANKFS backup other --metadata-only
         test "$($RANKFS snapshot list | grep -c backup-)" = 2
     "#);
 }
@@ -350,7 +353,7 @@ fn a_backup_leaves_a_folder_alone_that_another_is_using_and_spares_the_snapshot_
 #[test]
 fn a_restore_is_refused_beside_a_holder_and_a_standby_that_was_left_running_forgets_what_it_had_read() {
     let mounts = Mounts::start();
-    mounts.sh("touch a/kept; $RANKFS backup copy; touch a/undone; sync a/undone");
+    mounts.sh("touch a/kept; $RANKFS backup copy --metadata-only; touch a/undone; sync a/undone");
     let (cluster, holders) = (&mounts.cluster, [mounts.holder(0), mounts.holder(1)]);
     mounts.runtime.block_on(cluster.unmount_all()).unwrap();
     cluster.monitors().iter().for_each(|name| mounts.runtime.block_on(cluster.kill(name)));
@@ -369,7 +372,7 @@ fn a_restore_is_refused_beside_a_holder_and_a_standby_that_was_left_running_forg
 #[test]
 fn a_second_metadata_pool_cannot_be_restored_beside_the_first_one_with_the_same_data_pool() {
     let mounts = Mounts::start();
-    mounts.sh("$RANKFS backup copy; mkdir trial trial-store");
+    mounts.sh("$RANKFS backup copy --metadata-only; mkdir trial trial-store");
     mounts.stop();
     let [trial, dir, copy] = ["trial", "trial-store", "copy"].map(|name| mounts.cluster.scratch().join(name));
     symlink(mounts.store_folder().join("data"), dir.join("data")).unwrap();
@@ -387,7 +390,7 @@ fn a_second_metadata_pool_cannot_be_restored_beside_the_first_one_with_the_same_
 fn a_credential_stays_revoked_through_the_loss_of_the_pool_and_a_restore() {
     let mounts = Mounts::start();
     mounts.sh(
-        "$RANKFS credential issue stolen --out kit; $RANKFS backup copy; $RANKFS credential revoke stolen",
+        "$RANKFS credential issue stolen --out kit; $RANKFS backup copy --metadata-only; $RANKFS credential revoke stolen",
     );
     mounts.stop();
     mounts.destroy_the_metadata_pool();
@@ -399,7 +402,7 @@ fn a_credential_stays_revoked_through_the_loss_of_the_pool_and_a_restore() {
 fn backups_go_on_when_there_is_room_for_no_other_snapshot() {
     let mounts = Mounts::start();
     mounts.sh(
-        "$RANKFS backup copy; for n in $(seq 64); do $RANKFS snapshot create s$n; done; $RANKFS backup copy",
+        "$RANKFS backup copy --metadata-only; for n in $(seq 64); do $RANKFS snapshot create s$n; done; $RANKFS backup copy --metadata-only",
     );
     mounts.cluster.refuses("snapshot create another", "there are 64 snapshots already");
 }
@@ -407,7 +410,7 @@ fn backups_go_on_when_there_is_room_for_no_other_snapshot() {
 #[test]
 fn a_mount_that_outlives_a_restore_shows_nothing_of_a_seal_that_was_undone() {
     let mounts = Mounts::start();
-    mounts.sh("mkdir a/env; $RANKFS backup copy; touch a/env/undone; $RANKFS seal /env; ls -l b/env");
+    mounts.sh("mkdir a/env; $RANKFS backup copy --metadata-only; touch a/env/undone; $RANKFS seal /env; ls -l b/env");
     mounts.runtime.block_on(mounts.cluster.kill_all());
     mounts.sh("$RANKFS restore copy");
     mounts.start_missing();

@@ -1,0 +1,91 @@
+//! The files whose blocks a backup does without, since all their names are in trees that it was told to leave out.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use rankfs_namespace::rows::{Key, Table};
+use rankfs_proto::Ino;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{CONTENTS, Catalog};
+use crate::{
+    backup::folder::Folder,
+    frozen::{Frozen, Keys},
+};
+
+const WORD: u64 = u64::BITS as u64;
+
+/// A bit for each inode number.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LeftOut(BTreeMap<u64, u64>);
+
+pub fn file_of(hash: u64) -> String {
+    format!("{CONTENTS}/left-out/{hash:016x}")
+}
+
+impl LeftOut {
+    /// It reads all the names in those trees.
+    pub fn find(rows: &Frozen, trees: &[Vec<u8>]) -> Result<LeftOut> {
+        let mut tops = Vec::new();
+        for path in trees {
+            let shown = path.escape_ascii();
+            let top = rows.find(path)?.filter(|link| link.is_directory).with_context(|| {
+                format!("cannot leave out {shown}: give a directory's path from the root of the file system, with no symbolic link")
+            })?;
+            ensure!(top.ino != Ino::ROOT, "to leave everything out, give --metadata-only");
+            tops.push(top.ino);
+        }
+        // One tree may lie in another, and no name may count twice.
+        let names = |path: &[u8]| {
+            let names = path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
+            names.map(<[u8]>::to_vec).collect_vec()
+        };
+        let is_inner = |path: &[u8]| {
+            trees.iter().map(|it| names(it)).any(|it| names(path)[..names(path).len() - 1].starts_with(&it))
+        };
+        let tops: FxHashSet<_> =
+            trees.iter().zip(tops).filter(|(path, _)| !is_inner(path)).map(|(_, top)| top).collect();
+
+        let (mut left_out, mut names_met) = (LeftOut::default(), FxHashMap::<Ino, u32>::default());
+        rows.walk(tops.into_iter().collect(), |links| {
+            let files = links.iter().filter(|link| !link.is_directory).map(|link| link.ino);
+            let nodes = rows.nodes(files.clone())?;
+            for (ino, node) in files.filter_map(|ino| Some((ino, nodes.get(&ino)?))) {
+                let met = names_met.remove(&ino).unwrap_or_default() + 1;
+                match met == node.counts.links {
+                    true => *left_out.0.entry(ino.0 / WORD).or_default() |= 1 << (ino.0 % WORD),
+                    false => _ = names_met.insert(ino, met),
+                }
+            }
+            Ok(())
+        })?;
+        Ok(left_out)
+    }
+
+    pub fn of(folder: &Folder, catalog: &Catalog) -> Result<LeftOut> {
+        let Some((_, hash)) = catalog.left_out else { return Ok(LeftOut::default()) };
+        Ok(postcard::from_bytes(&folder.read_object(&file_of(hash), hash)?)?)
+    }
+
+    /// Returns its hash.
+    pub fn write(&self, folder: &Folder) -> Result<u64> {
+        let bytes = postcard::to_stdvec(self)?;
+        let hash = xxh3_64(&bytes);
+        folder.write(&file_of(hash), bytes.into()).map(|()| hash)
+    }
+
+    pub fn has(&self, file: Ino) -> bool {
+        self.0.get(&(file.0 / WORD)).is_some_and(|bits| bits >> (file.0 % WORD) & 1 == 1)
+    }
+
+    /// The rows of the files that this has and `later` lacks, and of some of their neighbours.
+    pub fn rows_taken_in_by(&self, later: &LeftOut) -> impl Iterator<Item = Keys> {
+        let differ = self.0.iter().filter(|&(word, bits)| bits & !later.0.get(word).unwrap_or(&0) != 0);
+        differ.map(|(word, _)| {
+            Key::Inode(Ino(word * WORD)).encode()..Table::Inodes.end_of(word * WORD + (WORD - 1))
+        })
+    }
+}

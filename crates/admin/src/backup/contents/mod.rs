@@ -1,0 +1,111 @@
+//! The files' contents in a folder of backups: each block and pack as the data pool has it, still encrypted.
+//!
+//! A file's name ends with a hash of what is in it. So one that exists is the right one, whichever backup has made it, and a
+//! backup that was killed has lost none of its work.
+
+pub mod copy;
+pub mod left_out;
+pub mod put_back;
+pub mod sweep;
+
+use std::{collections::BTreeMap, io, ops::Range};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::executor::block_on;
+use itertools::Itertools;
+use rankfs_database::inspect::LoadedRange;
+use rankfs_namespace::audit::{BlocksInUse, UsedParts};
+use rankfs_proto::{BlockId, Ino, RankId, Timestamp, block::Block};
+use rankfs_store::{SharedStore, StoreError};
+use serde::{Deserialize, Serialize};
+
+use super::{folder::Folder, medium::as_store};
+
+/// The folder that has them all. No earlier release backs up to a place that has this name.
+pub const CONTENTS: &str = "contents";
+/// Each waits for the store or the disk most of the time, with one block in memory.
+const THREADS: usize = 32;
+/// So many pieces' lists of blocks are in memory at once.
+const PIECES_AT_ONCE: usize = 8;
+const TRIES: u32 = 5;
+const BETWEEN_TRIES: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// What an index says of its backup's contents. The blocks are not listed, since the tables name them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Catalog {
+    /// See [`lineage`](super::lineage).
+    pub lineage: u64,
+    /// When a backup last looked for every block, and did not build on the one before.
+    pub begun_afresh: Timestamp,
+    /// Of the tables and ledgers.
+    pub lengths: BTreeMap<String, u64>,
+    /// Each with its hash.
+    pub packs: BTreeMap<String, u64>,
+    /// The paths of the trees that were left out, and the hash of [the list of their files](left_out).
+    pub left_out: Option<(Vec<Vec<u8>>, u64)>,
+    /// How many blocks and packs it needs that the data pool had lost.
+    pub lost: u64,
+}
+
+/// Neighbouring ids share a folder, 4,096 at most.
+pub fn block_file(block: &Block) -> String {
+    let (id, digest) = (block.name.id.0, block.digest[..8].iter().format(""));
+    format!("{CONTENTS}/blocks/{:010x}/{:03x}/{id:016x}.{digest:02x}", id >> 24, id >> 12 & 0xfff)
+}
+
+fn block_in(file: &str) -> Option<BlockId> {
+    let (_, name) = file.strip_prefix(CONTENTS)?.strip_prefix("/blocks/")?.rsplit_once('/')?;
+    u64::from_str_radix(name.split_once('.')?.0, 16).ok().map(BlockId)
+}
+
+pub fn pack_file(pack: &str, hash: u64) -> String {
+    format!("{CONTENTS}/packs/{pack}.{hash:016x}")
+}
+
+/// Under the names that they have in the data pool.
+pub fn packs_as_store(folder: &Folder, packs: BTreeMap<String, u64>) -> SharedStore {
+    let medium = folder.medium.clone();
+    as_store(move |pack, range| {
+        medium.read(&pack_file(pack, *packs.get(pack).ok_or(io::ErrorKind::NotFound)?), range)
+    })
+}
+
+/// Runs `work`, and whatever that does in parallel, on more threads than there are cores.
+pub fn with_threads<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    rayon::ThreadPoolBuilder::new().num_threads(THREADS).build()?.install(work)
+}
+
+/// Blocks, each with its file and the ranges of it that the file uses.
+#[derive(Default)]
+pub struct Blocks(pub BTreeMap<Block, (Ino, Vec<Range<u32>>)>);
+
+impl Blocks {
+    /// Those that files with a name need. The rows must be all that those files have.
+    pub fn needed_by(rows: &LoadedRange) -> Blocks {
+        let (mut blocks, mut in_use) = (Blocks::default(), BTreeMap::<RankId, BlocksInUse>::new());
+        rows.visit(|rank, key, value| blocks.add(in_use.entry(rank).or_default().see(key, value)));
+        blocks
+    }
+
+    fn add(&mut self, found: Option<(Ino, UsedParts)>) {
+        let Some((file, parts)) = found else { return };
+        for (block, ranges) in parts {
+            self.0.entry(Block { resent: false, ..block }).or_insert((file, Vec::new())).1.extend(ranges);
+        }
+    }
+}
+
+/// None if the pool has answered that it lacks the object, or cannot read it.
+fn load(pool: &SharedStore, object: &str) -> Result<Option<Bytes>> {
+    let mut tries = 1;
+    loop {
+        match block_on(pool.load(object)) {
+            Ok((bytes, _)) => return Ok(Some(bytes)),
+            Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(None),
+            Err(StoreError::Unknown(_)) if tries < TRIES => std::thread::sleep(BETWEEN_TRIES),
+            Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot read {object}"))),
+        }
+        tries += 1;
+    }
+}

@@ -1,0 +1,54 @@
+//! Deletes the contents that none of a folder's backups names. Nothing else deletes any.
+//!
+//! The proof is read afresh from the folder's own tables each time, and is complete before the first deletion.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use anyhow::{Context, Result};
+use rankfs_namespace::rows::Table;
+
+use super::{CONTENTS, block_in, copy::own_tables, left_out, pack_file};
+use crate::{
+    backup::{
+        folder::{Backup, Folder},
+        named::Named,
+    },
+    frozen::{Frozen, whole},
+};
+
+/// `backups` are all that the folder has. Returns how many bytes it has freed.
+pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<u64> {
+    let (mut blocks, mut others, mut last) = (Named::default(), BTreeSet::new(), None);
+    for Backup { index, .. } in backups {
+        let Some(catalog) = &index.contents else { continue };
+        others.extend(catalog.packs.iter().map(|(pack, &hash)| pack_file(pack, hash)));
+        others.extend(catalog.left_out.iter().map(|&(_, hash)| left_out::file_of(hash)));
+        let earlier = last.replace((catalog.lineage, &index.ranks[..]));
+        let earlier = earlier.filter(|(lineage, _)| *lineage == catalog.lineage).map_or(&[][..], |it| it.1);
+        let named = Frozen::open(&own_tables(&index.ranks, earlier), &folder.as_store()).and_then(|rows| {
+            rows.map([whole(Table::Inodes)], |rows| {
+                let mut named = Named::default();
+                rows.visit(|_, key, value| named.see(key, value));
+                Ok(named)
+            })
+        });
+        let named = named.with_context(|| format!("cannot read {}", index.snapshot.name))?;
+        blocks = named.into_iter().fold(blocks, Named::join);
+    }
+    folder.ensure_it_has_only(backups)?;
+    let freed = AtomicU64::new(0);
+    let is_unneeded = |file: &str, length| {
+        let is_ours = |kind| file[CONTENTS.len()..].starts_with(kind);
+        let is_unneeded = match block_in(file) {
+            Some(block) => !blocks.has(block) || file.ends_with(".part"),
+            None => (is_ours("/packs/rank.") || is_ours("/left-out/")) && !others.contains(file),
+        };
+        freed.fetch_add(length * u64::from(is_unneeded), Relaxed);
+        is_unneeded
+    };
+    folder.medium.remove_below(CONTENTS, &is_unneeded)?;
+    Ok(freed.into_inner())
+}
