@@ -36,10 +36,7 @@ def freeze(cluster, folders):
 
 def jam(cluster, rank):
     """The rank's journal takes no append, while the rest of the local store works. Returns what ends that."""
-    return freeze(
-        cluster,
-        [path for path in cluster.folder.glob(f"cluster/store/metadata/*/rank.{rank}.journal.*") if path.is_dir()],
-    )
+    return freeze(cluster, journal_folders(cluster, rank))
 
 
 def start_again(cluster, *words):

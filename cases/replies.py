@@ -17,7 +17,7 @@ def signal_all(pids, number):
 
 def jam(cluster, rank):
     """The rank's journal takes no append, while the rest of the local store works. Returns what ends that."""
-    folders = [path for path in cluster.folder.glob(f"cluster/store/metadata/*/rank.{rank}.journal.*") if path.is_dir()]
+    folders = journal_folders(cluster, rank)
     cluster.undo.append(["chattr", "-f", "-i", *folders])
     subprocess.run(["chattr", "+i", *folders], check=True)
     return lambda: subprocess.run(["chattr", "-i", *folders], check=True)

@@ -180,6 +180,12 @@ def await_inodes(cluster, count):
     return status
 
 
+def journal_folders(cluster, rank):
+    """All that the rank must write to, to store a record. One that reaches the bookmark is as good as in the journal."""
+    pool = cluster.folder / "cluster/store/metadata"
+    return [path for kind in ("journal", "bookmark") for path in pool.glob(f"*/rank.{rank}.{kind}.*") if path.is_dir()]
+
+
 def epochs(cluster):
     for _ in range(10):
         if status := cluster.status():

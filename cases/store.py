@@ -841,13 +841,13 @@ def older_segment_after_every_daemon_has_died(cluster, a, b):
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
     put_back = save_objects(cluster, "rank.0.journal*")
-    [changes] = (cluster.folder / "cluster/store/metadata").glob("*/rank.0.bookmark.0~*")
-    subprocess.run(["mount", "--bind", "-o", "ro", changes, changes], check=True)
+    slots = list((cluster.folder / "cluster/store/metadata").glob("*/rank.0.bookmark.0.*~*"))
+    [subprocess.run(["mount", "--bind", "-o", "ro", slot, slot], check=True) for slot in slots]
     os.kill(holder, signal.SIGCONT)
     synced = threading.Event()
     threading.Thread(target=lambda: ((a / "late").mkdir(), sync(a), synced.set()), daemon=True).start()
     waits, status = not synced.wait(5), says(cluster)
-    subprocess.run(["umount", "-l", changes], check=True)
+    subprocess.run(["umount", "-l", *slots], check=True)
     if waits:
         return synced.wait(60), f"the sync waited for the bookmark; status: {status}"
     # A monitor that outlived the holder would record how far that had come.

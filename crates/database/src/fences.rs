@@ -40,20 +40,24 @@ pub async fn guards(objects: &Objects) -> Option<Guards> {
     try_join_all(all().map(|fence| objects.guard(fence))).await.ok()
 }
 
-/// Returns their guards afterwards, unless one had to be made anew or cannot be read.
-pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<Option<Guards>> {
-    let seal = async |fence| match objects.seal(fence, epoch).await {
-        // Nobody can keep a lease by one that is lost or cannot be read.
+/// Says whether it was sound. One that is lost or cannot be read is made anew: nobody can have written to that since.
+pub async fn seal_or_replace(objects: &Objects, object: Object, epoch: Epoch) -> Fallible<bool> {
+    match objects.seal(object, epoch).await {
         Err(failure) if failure.is_damage() => {
             if let Failure::Damaged(_) = failure {
                 // A later successor may have replaced it meanwhile, and counts on its seal.
-                objects.store.delete_up_to(&objects.name(fence), epoch).await.map_err(Failure::Store)?;
+                objects.store.delete_up_to(&objects.name(object), epoch).await.map_err(Failure::Store)?;
             }
-            objects.ensure(fence, epoch, Default::default()).await?;
-            objects.seal(fence, epoch).await.map(|()| false)
+            objects.ensure(object, epoch, Default::default()).await?;
+            objects.seal(object, epoch).await.map(|()| false)
         }
         other => other.map(|()| true),
-    };
+    }
+}
+
+/// Returns their guards afterwards, unless one had to be made anew or cannot be read.
+pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<Option<Guards>> {
+    let seal = |fence| seal_or_replace(objects, fence, epoch);
     let spared = u8::from(Breach::UnsealedFence.planted() && epoch > 1);
     let were_sound = try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await?;
     let found = if were_sound.contains(&false) { None } else { guards(objects).await };
@@ -71,14 +75,14 @@ async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
     swap.await.map_err(Failure::Store)
 }
 
-/// Whether a holder that has met damage may store anew what it has in memory. It has moved the bookmark to `bookmarked`.
+/// Whether a holder that has met damage may store anew what it has in memory. It has left the bookmark as in `bookmarked`.
 ///
 /// The manifest says whose the rank is. If that is lost, the fences do: a successor or a repair seals them all before it
 /// changes anything, and a restore erases them.
 ///
 /// If the bookmark has gone back, the whole store has, and blocks may have gone as well. A holder that went on would keep
 /// an administrator from bringing the right store back.
-pub async fn is_still_held(objects: &Objects, epoch: Epoch, bookmarked: u64) -> Fallible<bool> {
+pub async fn is_still_held(objects: &Objects, epoch: Epoch, bookmarked: bookmark::Guards) -> Fallible<bool> {
     let epoch_of = async |object| match objects.guard(object).await {
         Err(failure) if failure.is_damage() => Ok(None),
         other => other.map(|guard| Some(guard.epoch)),
@@ -89,7 +93,7 @@ pub async fn is_still_held(objects: &Objects, epoch: Epoch, bookmarked: u64) -> 
             latest = latest.max(sealed?);
         }
     }
-    Ok(latest == Some(epoch) && !(1..bookmarked).contains(&bookmark::read(objects, epoch).await?))
+    Ok(latest == Some(epoch) && !bookmark::has_gone_back(objects, epoch, bookmarked).await?)
 }
 
 pub struct Renewal {

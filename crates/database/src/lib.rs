@@ -33,6 +33,7 @@ mod tuning;
 mod waits;
 mod work;
 
+pub use bookmark::Heading as BookmarkHeading;
 pub use database::{
     ChangesRoom, ContentsRoom, Database, Loaded, Loader, Reservation, Sizes, SnapshotReader, SnapshotState,
     UnusableTail, Wanted,

@@ -151,7 +151,7 @@ impl Manifest {
     }
 
     /// Seals the manifest and then reads it, formatting the rank if nothing shows that it has served.
-    /// `first_segment` must not have been offered before. The bookmark comes with it. That is read before the
+    /// `first_segment` must not have been offered before. The former bookmark comes with it. That is read before the
     /// manifest shows that no later epoch has come, so no such epoch has moved it.
     pub async fn claim(
         objects: &Objects,
@@ -160,7 +160,7 @@ impl Manifest {
     ) -> Fallible<(Manifest, Guard, u64)> {
         let epoch = first_segment.epoch;
         let (sealed, bookmark) =
-            join(objects.seal(Object::Manifest, epoch), bookmark::read(objects, epoch)).await;
+            join(objects.seal(Object::Manifest, epoch), bookmark::read_former(objects, epoch)).await;
         if let Err(failure) = sealed {
             let Failure::Missing(_) = failure else { return Err(failure) };
             if !has_served && Manifest::read(objects).await?.is_none() {

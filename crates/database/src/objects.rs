@@ -43,8 +43,10 @@ pub enum Object {
     Formatted,
     /// Empty. Only its epoch matters.
     Fence(u8),
-    /// Empty. One for each generation, whose epoch says how far the journal has come.
-    Bookmark(u8),
+    /// By generation and slot. It says how far the journal has come.
+    Bookmark(u8, u8),
+    /// Empty, and no longer written. One for each generation, whose epoch says the same.
+    FormerBookmark(u8),
     Segment(Id),
     /// Empty. An administrator has consented to the loss of exactly these bytes.
     Abandoned(Tail),
@@ -80,7 +82,8 @@ impl Object {
             Object::Leftovers(id) => format!("{prefix}leftovers.{:08}.{:08}", id.epoch, id.number),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Fence(number) => format!("{prefix}fence.{number}"),
-            Object::Bookmark(generation) => format!("{prefix}bookmark.{generation}"),
+            Object::Bookmark(generation, slot) => format!("{prefix}bookmark.{generation}.{slot}"),
+            Object::FormerBookmark(generation) => format!("{prefix}bookmark.{generation}"),
             Object::Segment(id) => format!("{prefix}journal.{:08}.{:08}", id.epoch, id.number),
             Object::Abandoned(Tail { segment: id, offset, end }) => {
                 format!("{prefix}abandoned.{:08}.{:08}.{offset}-{end}", id.epoch, id.number)

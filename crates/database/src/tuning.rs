@@ -17,6 +17,8 @@ pub struct Tuning {
     pub segment_bytes: usize,
     /// Records waiting for the next append before writers are throttled.
     pub unsent_bytes: usize,
+    /// The largest frame that is also written to the bookmark, which saves it a trip.
+    pub noted_bytes: usize,
     /// One block before compression.
     pub block_bytes: usize,
     /// Blocks that share an index and a filter; at most 64.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             checkpoint_bytes: 32 * MIB,
             segment_bytes: 16 * MIB,
             unsent_bytes: 4 * MIB,
+            noted_bytes: 256 * KIB,
             // With the row that takes it past this, a block still fits the allocator's 8 KiB and not its 10.
             block_bytes: 8 * KIB - 128,
             partition_blocks: 64,
@@ -108,6 +111,7 @@ impl Tuning {
             checkpoint_bytes: 1500,
             segment_bytes: 700,
             unsent_bytes: 4 * KIB,
+            noted_bytes: 2 * KIB,
             block_bytes: 128,
             partition_blocks: 3,
             object_bytes: 700,

@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod bookmark;
 mod callers;
 mod carrying;
 mod commit;

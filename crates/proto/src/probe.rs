@@ -91,6 +91,8 @@ pub enum Breach {
     UnsealedFence,
     /// A successor takes a journal that has stopped growing for a lease that has not been renewed.
     UnheededFences,
+    /// A successor does not take the frame that the bookmark has and the journal lacks.
+    UnheededBookmarkFrame,
     /// A retry runs again.
     NoResults,
     /// A change is called safe before it is durable.

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 use itertools::Itertools;
 use rankfs_admin::backup::{BackupCatalog, BackupIndex};
-use rankfs_database::{FrameLabel, PackPointer};
+use rankfs_database::{BookmarkHeading, FrameLabel, PackPointer};
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
 use rankfs_proto::{
@@ -33,6 +33,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<BackupIndex>("backup index 5");
     layouts.add::<BackupCatalog>("backup contents");
     layouts.add::<FrameLabel>("journal frame");
+    layouts.add::<BookmarkHeading>("bookmark");
     layouts.add::<Edit>("journal record");
     layouts.add::<Ledger>("ledger");
     layouts.add::<DepositsDocument>("deposits");

@@ -141,7 +141,8 @@ impl<L: Ledger> Database<L> {
             Object::Manifest
             | Object::Formatted
             | Object::Fence(_)
-            | Object::Bookmark(_)
+            | Object::Bookmark(..)
+            | Object::FormerBookmark(_)
             | Object::Abandoned(_)
             | Object::RecoveredLedger(_)
             | Object::Pack(_) => true,

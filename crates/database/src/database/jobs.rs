@@ -14,7 +14,7 @@ use super::{
     throttle::SLOW_APPEND, wards::Strays,
 };
 use crate::{
-    Done, Halt, Ledger, Seq,
+    Done, Halt, Ledger, bookmark,
     failure::{Failure, Fallible, SHORT_PAUSE},
     fences::Renewal,
     journal::frame::Handover,
@@ -74,7 +74,7 @@ impl Lane {
 pub enum Finished {
     Append(Fallible<()>),
     Fence(Renewal),
-    Bookmark(Seq, Fallible<()>),
+    Bookmark(bookmark::Written),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
     FetchedForSnapshot(SnapshotId, Fetched),
@@ -114,7 +114,7 @@ impl<L: Ledger> Database<L> {
         let may_append = is_open(Lane::Append) && self.handover.is_none_or(|it| !it.is_journaled);
         if may_append {
             let framed = self.journal.frame(now, self.publisher.version, self.handover(now));
-            jobs.run(self.journal.send(self.bookmark.volume), Finished::Append);
+            jobs.run(self.journal.send(self.bookmark.guards()), Finished::Append);
             if framed && upkeep && is_open(Lane::Checkpoint) {
                 self.begin_checkpoint(jobs);
             }
@@ -128,8 +128,8 @@ impl<L: Ledger> Database<L> {
             }
         }
         if is_open(Lane::Bookmark) {
-            let job = self.bookmark.follow(now, &self.objects, self.last_id.epoch, self.journal.durable);
-            jobs.run(job, |(to, result)| Finished::Bookmark(to, result));
+            let job = self.bookmark.follow(now, &self.objects, self.last_id.epoch, &self.journal);
+            jobs.run(job, Finished::Bookmark);
         }
         let had_warmed = self.has_warmed();
         if is_open(Lane::Fetch) {
@@ -180,9 +180,10 @@ impl<L: Ledger> Database<L> {
         let append = may_append.then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         let fences = upkeep.then(|| self.fences.next_renewal_at(&self.journal));
+        let note = is_open(Lane::Bookmark).then(|| self.bookmark.wake(&self.journal));
         pauses
             .into_iter()
-            .chain([newly_warmed, append, spare, fences])
+            .chain([newly_warmed, append, note, spare, fences])
             .flatten()
             .fold(now + SLOW_APPEND, Instant::min)
     }
@@ -195,7 +196,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Fence(renewal) => return self.fences.finish(renewal),
-            Finished::Bookmark(to, result) => (Lane::Bookmark, self.bookmark.moved(now, to, result)),
+            Finished::Bookmark(note) => (Lane::Bookmark, self.bookmark.written(now, note, &self.journal)),
             Finished::Space(pool, result) => return self.space_measured(pool, result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {

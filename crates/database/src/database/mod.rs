@@ -45,7 +45,7 @@ use wards::Wards;
 
 use crate::{
     Cold, Halt, Key, Ledger, Packing, Seq, Tuning, Value,
-    bookmark::Bookmark,
+    bookmark::{self, Bookmark},
     failure::Backoff,
     fences::Fences,
     format::{filter::Hashed, row::Row},
@@ -142,6 +142,7 @@ pub struct Inheritance<L: Ledger> {
     pub version: u64,
     pub guard: Guard,
     pub lacks_spare: bool,
+    pub bookmark: bookmark::Guards,
     /// Every fence was sealed by then.
     pub fenced_at: Instant,
     pub quiet_since: Option<Instant>,
@@ -167,6 +168,7 @@ impl<L: Ledger> Database<L> {
             version,
             guard,
             lacks_spare,
+            bookmark,
             fenced_at,
             quiet_since,
             claim,
@@ -198,7 +200,7 @@ impl<L: Ledger> Database<L> {
             snapshots: SnapshotKeeper::new(snapshots),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, abandoned, &tuning),
             fences: Fences::default(),
-            bookmark: Bookmark::new(at.seq),
+            bookmark: Bookmark::new(at.seq, bookmark),
             checkpoints: Checkpoints::new(
                 checkpoint,
                 at,
@@ -315,7 +317,7 @@ impl<L: Ledger> Database<L> {
 
     /// The last record that is in the journal, and that the store could not lose unnoticed.
     pub fn durable(&self) -> Seq {
-        self.bookmark.covered
+        self.journal.durable.seq.min(self.bookmark.covered)
     }
 
     pub fn reached(&self) -> Reached {
@@ -328,7 +330,7 @@ impl<L: Ledger> Database<L> {
         self.journal.abandoned
     }
 
-    /// It lies in the past until the first append and the bookmark's first move are back, and from the moment of a handover or a halt.
+    /// It lies in the past until the first append and the bookmark's first note are back, and from the moment of a handover or a halt.
     pub fn lease_end(&self) -> Instant {
         if self.handover.is_some() || self.halt.is_some() || !self.bookmark.has_moved {
             Instant(0)

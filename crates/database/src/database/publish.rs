@@ -13,7 +13,7 @@ use rankfs_store::{Guard, StoreError};
 
 use super::{Database, Finished};
 use crate::{
-    Failure, Ledger, Seq,
+    Failure, Ledger, Seq, bookmark,
     failure::Fallible,
     fences,
     format::envelope::{HEADER_BYTES, Place},
@@ -162,7 +162,7 @@ impl<L: Ledger> Database<L> {
             swap.running = true;
             let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
             let stored =
-                store(objects, guard, bytes, swap.spare, self.bookmark.volume, publisher.loss.clone());
+                store(objects, guard, bytes, swap.spare, self.bookmark.guards(), publisher.loss.clone());
             jobs.run(Job::light(stored), Finished::Manifest);
         }
     }
@@ -216,7 +216,7 @@ async fn store(
     guard: Guard,
     manifest: Bytes,
     spare: Option<Id>,
-    bookmarked: u64,
+    bookmarked: bookmark::Guards,
     loss: Option<Failure>,
 ) -> Fallible<Stored> {
     let swapped = match loss.clone() {

@@ -1,28 +1,30 @@
 //! A standby's view of a rank: it tails the journal, verifies it, and can take over.
 //!
 //! Taking over is tailing with a seal before each read. It is complete when the fences are sealed, the manifest was read
-//! after its seal, and a segment that was read after its seal names no next.
+//! after its seal, and a segment that was read after its seal names no next and lacks no frame that the bookmark has.
 
 mod quiet;
 mod replay;
 
 use std::ops::Range;
 
-use futures::future::join;
+use bytes::Bytes;
+use futures::future::join3;
 use quiet::Quiet;
 use rankfs_proto::{Epoch, Instant, RankId, control::Reached, ids::Generation, machine::Job, mark};
 use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
 
 use crate::{
-    Database, Done, Halt, Ledger, Packing, Tuning, bookmark,
+    Database, Done, Halt, Ledger, Packing, Tuning,
+    bookmark::{self, Note},
     database::Inheritance,
     failure::{Backoff, Failure, Fallible, SHORT_PAUSE},
     fences,
     journal::{Ticket, stretch::Stretch},
     manifest::Manifest,
     memory::{Merged, RowCache},
-    objects::{Id, Objects},
+    objects::{Id, Object, Objects},
     rows::Rows,
     table::Fetched,
     work::{Jobs, Outcome, Owner},
@@ -49,6 +51,10 @@ pub struct Follower<L: Ledger> {
     quiet: Quiet,
     /// As they were once it had sealed them.
     sealed_fences: Option<fences::Guards>,
+    /// Only a takeover reads it.
+    bookmark: (Note, bookmark::Guards),
+    /// It is appending the bookmark's frame.
+    is_completing: bool,
     backoff: Backoff,
     rest_until: Instant,
     halt: Option<Halt>,
@@ -57,23 +63,28 @@ pub struct Follower<L: Ledger> {
 struct KnownManifest {
     contents: Manifest,
     guard: Guard,
-    /// Only a takeover reads it.
-    bookmark: u64,
     access: Access,
     /// If it is sealed, the fences were too by this time.
     read_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Access {
+enum Access {
     Tailed,
     Sealed,
 }
 
+/// What a takeover finds under its seals, apart from the journal.
+pub struct Claimed {
+    manifest: (Manifest, Guard),
+    fences: Option<fences::Guards>,
+    bookmark: (Note, bookmark::Guards),
+}
+
 pub enum Finished<L: Ledger> {
-    Manifest(Access, Fallible<Option<(Manifest, Guard, u64)>>),
-    /// The same for a takeover, with the sealed fences.
-    Claimed(Fallible<((Manifest, Guard, u64), Option<fences::Guards>)>),
+    Manifest(Fallible<Option<(Manifest, Guard)>>),
+    Claimed(Fallible<Box<Claimed>>),
+    Completed(Fallible<()>),
     Fences(Option<fences::Guards>),
     Ledger(Fallible<L>),
     Stretch(Ticket, Fallible<Stretch<L::Edit>>),
@@ -104,6 +115,8 @@ impl<L: Ledger> Follower<L> {
             reached: None,
             quiet: Quiet::default(),
             sealed_fences: None,
+            bookmark: Default::default(),
+            is_completing: false,
             backoff: Backoff::default(),
             rest_until: Instant(0),
             halt: None,
@@ -144,6 +157,7 @@ impl<L: Ledger> Follower<L> {
             return until;
         }
         self.read_manifest(jobs);
+        self.complete_journal(jobs);
         let Some(replay) = &mut self.replay else { return Instant::NEVER };
         replay.poll(now, self.claim.map(|claim| claim.epoch), &self.objects, &self.tuning, jobs);
         // A takeover would throw these jobs away, and needs the store and the cores for itself.
@@ -204,7 +218,10 @@ impl<L: Ledger> Follower<L> {
 
     pub fn is_ready(&self) -> bool {
         let sealed = self.manifest.as_ref().is_some_and(|manifest| manifest.access == Access::Sealed);
-        self.halt.is_none() && sealed && self.replay.as_ref().is_some_and(Replay::is_complete)
+        self.halt.is_none()
+            && sealed
+            && self.replay.as_ref().is_some_and(Replay::is_complete)
+            && self.missing_frame().is_none()
     }
 
     /// Panics unless [`is_ready`](Self::is_ready).
@@ -233,6 +250,7 @@ impl<L: Ledger> Follower<L> {
             version: contents.version,
             lacks_spare: contents.lacks_spare,
             guard,
+            bookmark: self.bookmark.1,
             fenced_at: read_at,
             quiet_since,
             claim,
@@ -248,10 +266,15 @@ impl<L: Ledger> Follower<L> {
                 *claim = claim.next();
                 let (first_segment, has_served) = (*claim, self.reached.is_some());
                 let job = Job::light(async move {
-                    let fenced = fences::seal_all(&objects, first_segment.epoch);
-                    let (claimed, fenced) =
-                        join(Manifest::claim(&objects, first_segment, has_served), fenced).await;
-                    claimed.and_then(|claimed| fenced.map(|fences| (claimed, fences)))
+                    let (manifest, fences, bookmark) = join3(
+                        Manifest::claim(&objects, first_segment, has_served),
+                        fences::seal_all(&objects, first_segment.epoch),
+                        bookmark::claim(&objects, first_segment.epoch),
+                    )
+                    .await;
+                    let ((manifest, guard, former), fences, (note, guards)) = (manifest?, fences?, bookmark?);
+                    let bookmark = (note.or_former(former), guards);
+                    Ok(Box::new(Claimed { manifest: (manifest, guard), fences, bookmark }))
                 });
                 jobs.run(job, Finished::Claimed);
             }
@@ -261,32 +284,53 @@ impl<L: Ledger> Follower<L> {
             self.replay.as_ref().and_then(|replay| replay.chain.label).map_or(0, |label| label.manifest);
         if self.reading_manifest.is_none() && known.is_none_or(|known| known.contents.version < announced) {
             self.reading_manifest = Some(Access::Tailed);
-            let job =
-                Job::light(
-                    async move { Ok(Manifest::read(&objects).await?.map(|(it, guard)| (it, guard, 0))) },
-                );
-            jobs.run(job, |result| Finished::Manifest(Access::Tailed, result));
+            let job = Job::light(async move { Manifest::read(&objects).await });
+            jobs.run(job, Finished::Manifest);
+        }
+    }
+
+    /// What the sealed journal lacks of the bookmark's frame, and where that belongs.
+    fn missing_frame(&self) -> Option<(Object, Guard, Bytes)> {
+        let (chain, epoch) = (&self.replay.as_ref()?.chain, self.claim?.epoch);
+        let position = chain.end?.offset;
+        let rest = self.bookmark.0.rest_of_frame(chain.at.segment, position)?;
+        Some((Object::Segment(chain.at.segment), Guard { epoch, position }, rest))
+    }
+
+    fn complete_journal(&mut self, jobs: &mut Jobs<L>) {
+        if let Some((segment, guard, rest)) = self.missing_frame().filter(|_| !self.is_completing) {
+            mark!("database: a successor takes the journal's last frame from the bookmark");
+            self.is_completing = true;
+            let objects = self.objects.clone();
+            jobs.run(
+                Job::light(async move { objects.append(segment, guard, rest).await }),
+                Finished::Completed,
+            );
         }
     }
 
     fn absorb(&mut self, now: Instant, finished: Finished<L>) -> Fallible<()> {
         match (finished, &mut self.replay) {
-            (Finished::Manifest(Access::Tailed, _), _) if self.claim.is_some() => {}
-            (Finished::Manifest(access, result), _) => {
+            (Finished::Manifest(_), _) if self.claim.is_some() => {}
+            (Finished::Manifest(result), _) => {
                 self.reading_manifest = None;
                 match result? {
-                    Some((contents, guard, bookmark)) => {
-                        self.adopt(KnownManifest { contents, guard, bookmark, access, read_at: now })
+                    Some((contents, guard)) => {
+                        self.adopt(KnownManifest { contents, guard, access: Access::Tailed, read_at: now })
                     }
                     None => self.rest_until = now + self.tuning.tail_every,
                 }
             }
             (Finished::Claimed(result), _) => {
-                self.sealed_fences = result.as_ref().ok().and_then(|(_, fences)| fences.clone());
-                self.absorb(
-                    now,
-                    Finished::Manifest(Access::Sealed, result.map(|(claimed, _)| Some(claimed))),
-                )?;
+                self.reading_manifest = None;
+                let Claimed { manifest: (contents, guard), fences, bookmark } = *result?;
+                self.adopt(KnownManifest { contents, guard, access: Access::Sealed, read_at: now });
+                (self.sealed_fences, self.bookmark) = (fences, bookmark);
+            }
+            (Finished::Completed(result), replay) => {
+                self.is_completing = false;
+                result?;
+                replay.iter_mut().for_each(|replay| replay.chain.reopen());
             }
             (Finished::Fences(_), _) if self.claim.is_some() => {}
             (Finished::Fences(guards), _) => self.quiet.see_fences(now, guards),
@@ -311,10 +355,12 @@ impl<L: Ledger> Follower<L> {
     fn ensure_up_to_date(&self) -> Fallible<()> {
         let sealed = self.manifest.as_ref().filter(|manifest| manifest.access == Access::Sealed);
         let Some((manifest, Replay { chain, .. })) = sealed.zip(self.replay.as_ref()) else { return Ok(()) };
-        let Some(volume) = chain.sealed_volume() else { return Ok(()) };
+        let Some(volume) = chain.sealed_volume().filter(|_| self.missing_frame().is_none()) else {
+            return Ok(());
+        };
         manifest.contents.ensure_version(&self.objects, chain.label.map_or(0, |label| label.manifest))?;
         manifest.contents.ensure_reached(&self.objects, chain.at.segment, volume)?;
-        bookmark::ensure_reached(&self.objects, manifest.bookmark, chain.at.segment, volume)?;
+        self.bookmark.0.ensure_reached(&self.objects, chain.at.segment, volume)?;
         // The numbers of abandoned records are given again. So a server's word is void once an administrator has given
         // up the tail, and stays void once the holder that cut it, or any later one, has written.
         let checkpointed_by = manifest.contents.checkpoint.ledger.id.epoch;
@@ -367,7 +413,7 @@ impl<L: Ledger> Follower<L> {
     /// Forgets all but the cache.
     fn start_afresh(&mut self) {
         self.owner = Owner::default();
-        self.quiet = Quiet::default();
+        (self.quiet, self.bookmark, self.is_completing) = Default::default();
         (self.manifest, self.reading_manifest) = (None, None);
         self.rows.trash.put((self.replay.take(), std::mem::take(&mut self.rows.recent)));
         self.rows.forget_jobs();

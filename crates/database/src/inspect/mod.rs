@@ -168,6 +168,7 @@ impl Inspector {
         loop {
             let object = self.objects.name(Object::Segment(segment));
             let (bytes, position) = stretch::fetch(&self.objects, segment, offset).await?;
+            let (bytes, position) = bookmark.complete(segment, bytes, position);
             let frames = Span { object: &object, offset, bytes: &bytes, position }.frames()?;
             stretch::check_tail(&self.objects, segment, &frames, position).await?;
             for frame in &frames.sound {
@@ -181,7 +182,7 @@ impl Inspector {
                     let offset = frames.end;
                     ensure_last(&self.objects, segment, offset, position).await?;
                     self.manifest.ensure_reached(&self.objects, segment, volume)?;
-                    bookmark::ensure_reached(&self.objects, bookmark, segment, volume)?;
+                    bookmark.ensure_reached(&self.objects, segment, volume)?;
                     if announced > self.manifest.version {
                         // A holder may have written another since this one was read.
                         let latest = Manifest::read(&self.objects).await?;

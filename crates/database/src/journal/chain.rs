@@ -104,6 +104,11 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
             .unwrap_or(0)
     }
 
+    /// The successor has itself appended to the sealed end, and must read that.
+    pub fn reopen(&mut self) {
+        self.end = None;
+    }
+
     /// Stops resting, and stops waiting for reads that cannot find the sealed end.
     pub fn hurry(&mut self) {
         self.rest_until = Instant(0);

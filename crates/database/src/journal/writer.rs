@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     Seq, Tuning,
+    bookmark::{self, Heading, Note},
     failure::{Failure, Fallible},
     fences,
     format::envelope::Place,
@@ -49,6 +50,7 @@ pub struct Writer {
     objects: Objects,
     epoch: Epoch,
     segment_bytes: u64,
+    noted_bytes: usize,
     /// It rolls over at this length too, since the store is short of room.
     pub allowance: u64,
     pub unsent: Unsent,
@@ -113,6 +115,7 @@ impl Writer {
             objects,
             epoch: claim.epoch,
             segment_bytes: MAX_SEGMENT_BYTES.min(tuning.segment_bytes as u64),
+            noted_bytes: tuning.noted_bytes,
             allowance: u64::MAX,
             unsent: Unsent::new(at.seq, tuning.unsent_bytes),
             awaited: at.seq,
@@ -209,9 +212,28 @@ impl Writer {
         self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
     }
 
-    /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land. The bookmark is known
-    /// to have reached the volume `bookmarked`.
-    pub fn send(&mut self, bookmarked: u64) -> Option<Job<Fallible<()>>> {
+    /// The append under way, if it has records and the bookmark may carry it.
+    fn noted_append(&self) -> Option<&Append> {
+        self.append
+            .as_ref()
+            .filter(|it| self.framed.seq > self.durable.seq && it.bytes.len() <= self.noted_bytes)
+    }
+
+    /// How far a [`note`](Self::note) would reach.
+    pub fn noteworthy(&self) -> Position {
+        if self.noted_append().is_some() { self.framed } else { self.durable }
+    }
+
+    pub fn note(&self) -> Note {
+        let Position { segment, offset, volume, .. } = self.noteworthy();
+        let (segment, offset, frame) = self
+            .noted_append()
+            .map_or((segment, offset, Bytes::new()), |it| (it.segment, it.guard.position, it.bytes.clone()));
+        Note { heading: Heading { volume, segment, offset }, frame }
+    }
+
+    /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land.
+    pub fn send(&mut self, bookmarked: bookmark::Guards) -> Option<Job<Fallible<()>>> {
         let append = self.append.as_mut().filter(|append| !append.running)?;
         append.running = true;
         let (objects, object) = (self.objects.clone(), Object::Segment(append.segment));

@@ -19,7 +19,8 @@ const MOST_LOST: u64 = 1 << 30;
 
 impl<L: Ledger> Salvage<L> {
     pub(super) async fn read_journal(&mut self, reached: Option<Reached>) -> Fallible<()> {
-        let bookmark = bookmark::read(&self.objects, self.end.segment.epoch).await?;
+        let note = bookmark::read(&self.objects, self.end.segment.epoch).await?;
+        let bookmark = note.heading.volume;
         let used = self.used_segments().await?;
         // The volume after the last sound frame, that frame's label, and whether damage has followed it.
         let (mut sound, mut label, mut ends_badly) = (self.end.volume, frame::Label::default(), false);
@@ -31,6 +32,10 @@ impl<L: Ledger> Salvage<L> {
                 self.note_harm(problem);
             }
             let (bytes, length) = match loaded {
+                Ok((bytes, guard)) if bytes.len() as u64 == guard.position => {
+                    let (bytes, length) = note.complete(self.end.segment, bytes, guard.position);
+                    (bytes, Some(length))
+                }
                 Ok((bytes, guard)) => (bytes, Some(guard.position)),
                 Err(_) => self.what_is_left_of(object).await?,
             };

@@ -62,14 +62,11 @@ fn one_segment() -> World {
     abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10)
 }
 
-/// As a store would leave it that committed only part of the last append. The bookmark is as far on as it can be.
+/// As a store would leave it that committed only part of the last append. Its note never landed.
 fn tear(world: &World, name: &str, length: usize) {
     let store = &world.store;
     let (bytes, Guard { epoch, .. }) = store.load(name).now_or_never().unwrap().unwrap();
-    let bookmark = "rank.3.bookmark.0";
-    let volume = world.copy(bookmark).1.epoch - (bytes.len() - length) as u64;
-    store.delete(bookmark).now_or_never().unwrap().unwrap();
-    store.create(bookmark, volume, Default::default()).now_or_never().unwrap().unwrap();
+    world.objects("bookmark").iter().for_each(|slot| store.delete(slot).now_or_never().unwrap().unwrap());
     store.delete(name).now_or_never().unwrap().unwrap();
     store.create(name, epoch, Default::default()).now_or_never().unwrap().unwrap();
     store.append(name, Guard { epoch, position: 0 }, bytes.slice(..length)).now_or_never().unwrap().unwrap();
@@ -297,6 +294,8 @@ fn an_older_copy_of_an_earlier_segment_or_of_the_manifest_is_noticed() {
         world.write(holder, 1);
     }
     world.run(1500);
+    // The bookmark can make good the last frame, so no copy may lack only that.
+    world.write(holder, 2);
     world.kill(holder);
     world.run(20);
     copies.sort_by_key(|((_, guard), name)| (name.clone(), guard.position));
@@ -314,7 +313,7 @@ fn an_older_copy_of_an_earlier_segment_or_of_the_manifest_is_noticed() {
         world.store.put_back(&name, latest);
     }
     let successor = world.cold_takeover();
-    assert_eq!(world.database(successor).durable(), 40);
+    assert_eq!(world.database(successor).durable(), 42);
 }
 
 #[test]

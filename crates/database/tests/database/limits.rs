@@ -39,9 +39,10 @@ fn a_warm_takeover_takes_a_handful_of_operations_and_a_cold_one_reads_no_table()
     world.run(300);
     world.log.clear();
     world.take_over(standby);
-    // The fences are sealed and read side by side with the manifest.
-    let fences = world.log.iter().filter(|(_, _, name, _)| name.contains("fence")).count();
-    assert!(fences <= 16 && world.log.len() - fences <= 5, "{:?}", world.log);
+    // The eight fences and the bookmark's three slots are sealed and read side by side with the manifest.
+    let is_beside = |name: &str| name.contains("fence") || name.contains("bookmark.0.");
+    let fences = world.log.iter().filter(|(_, _, name, _)| is_beside(name)).count();
+    assert!(fences <= 22 && world.log.len() - fences <= 5, "{:?}", world.log);
     let cold = world.cold_takeover();
     assert_eq!(table_reads(&world, cold), 0);
     assert!(world.log.iter().all(|(_, verb, ..)| *verb != "list"));

@@ -463,7 +463,9 @@ impl Coherence {
         let now = cx.now.instant;
         for file in self.pages.owed.clone() {
             let leases = &self.pages.files[&file];
-            let overdue = leases.recalled.iter().filter(|no| leases.asked[no].open[0].lapses <= now);
+            // Its cache lease may have outlasted its first recall by a moment, in which this one was sent.
+            let is_overdue = |no| leases.asked[&no].open[0].lapses <= now || self.is_gone_deaf(no, file, now);
+            let overdue = leases.recalled.iter().filter(|&&no| is_overdue(no));
             for no in overdue.copied().collect::<Vec<_>>() {
                 if !self.pages.waits_for_storer(no, file, now, &silence) {
                     mark!("rank: a recall of pages lapses unanswered");

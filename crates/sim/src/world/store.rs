@@ -72,13 +72,15 @@ impl Objects {
     }
 
     fn include(self, Operation { name, verb, .. }: &Operation, from: NodeId) -> bool {
+        // A frame that reaches the bookmark is as good as in the journal. It is written there by a swap.
+        let is_journal = name.contains("journal") || (*verb == Verb::Swap && name.contains("bookmark"));
         match self {
             Objects::One(_) => self == Objects::only(name),
             Objects::NewSegments => *verb == Verb::Create && name.contains("journal"),
             Objects::BookmarkMoves => verb.writes() && name.contains("bookmark"),
             Objects::Named(part) => name.contains(part),
             Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
-            Objects::JournalsFrom(node) => node == from && name.contains("journal"),
+            Objects::JournalsFrom(node) => node == from && is_journal,
             Objects::PacksFrom(node) => node == from && name.contains("pack"),
             Objects::BookmarksFrom(node) => node == from && name.contains("bookmark"),
             Objects::WritesFrom(node) => node == from && verb.writes(),

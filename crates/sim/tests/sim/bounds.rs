@@ -354,7 +354,8 @@ fn a_change_in_which_holders_were_killed_or_stalled_is_put_off_and_never_refused
                     "{waits}"
                 );
             }
-            scene.run_for(seconds(5));
+            // The pause is counted on the holder's clock, which may be slow.
+            scene.run_for(rankfs_proto::time::outwait(seconds(pause)) - seconds(pause) + seconds(5));
             assert!(
                 matches!(scene.history.records[call].outcome(), Some(Outcome::Node(_))),
                 "{holders}: {task}"

@@ -216,9 +216,10 @@ fn stage(name: &str, harm: Harm, then: Then) -> bool {
         return false;
     }
     println!("{case}");
-    // The empty ones hold nothing that could be lost, and an older second copy is only as old as it often is.
+    // The empty ones and the bookmark hold nothing that could be lost, and an older second copy is only as old as it often is.
     // A sequel is needed only once both copies have gone back.
     let is_expendable = sound.0.is_empty()
+        || name.contains(".bookmark.")
         || name.starts_with("map-after.")
         || (name == "map-copy" && matches!(harm, Harm::Older | Harm::OlderBytes));
     let findings = stage.findings();
@@ -300,6 +301,6 @@ fn no_harm_to_the_rank_map_goes_unseen_or_outlasts_the_true_object() {
 }
 
 #[test]
-fn no_harm_to_an_empty_object_stops_anything() {
+fn no_harm_to_an_empty_object_or_the_bookmark_stops_anything() {
     harm_in_every_way(&["rank.0.fence.", "rank.0.bookmark.", "rank.0.formatted"]);
 }

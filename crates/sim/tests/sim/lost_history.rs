@@ -39,8 +39,11 @@ fn segment(scene: &Scene) -> String {
 fn move_on(scene: &mut Scene) -> Fault {
     let (object, dir) = (segment(scene), scene.dirs[0]);
     let copy = scene.copy_of(&object).unwrap();
-    let call = scene.begin(A, create(dir, "safe"));
-    scene.finish(call);
+    // The bookmark would make good a single frame.
+    for name in ["safe", "safe too"] {
+        let call = scene.begin(A, create(dir, name));
+        scene.finish(call);
+    }
     Fault::Older { object, copy, readers: scene.servers.clone() }
 }
 
@@ -94,9 +97,10 @@ fn a_segment_that_goes_back_under_its_holder_loses_nothing() {
 fn a_journal_that_goes_back_with_its_bookmark_under_its_holder_stops_the_rank() {
     for standbys in [0, 2] {
         let mut scene = one_segment(standbys, 0);
-        let bookmark = scene.copy_of("rank.0.bookmark.0").unwrap();
+        let slots = scene.objects("rank.0.bookmark.");
+        let copies = Vec::from_iter(slots.iter().map(|slot| scene.copy_of(slot).unwrap()));
         let older = move_on(&mut scene);
-        scene.metadata.put_back("rank.0.bookmark.0", bookmark);
+        slots.iter().zip(copies).for_each(|(slot, copy)| scene.metadata.put_back(slot, copy));
         let older = scene.inflict(older);
         stops_until_restored(scene, older);
     }
@@ -163,6 +167,22 @@ fn the_store_remembers_how_far_the_journal_had_come_when_every_daemon_died() {
 #[test]
 fn the_store_remembers_a_change_from_the_instant_in_which_every_daemon_died() {
     go_back_after_all_have_died(Duration::ZERO);
+}
+
+#[test]
+fn a_change_from_that_instant_comes_back_from_the_bookmark_if_the_journal_lacks_no_more() {
+    let mut scene = one_segment(1, 0);
+    let (object, dir) = (segment(&scene), scene.dirs[0]);
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    scene.run_for(seconds(5));
+    let copy = scene.copy_of(&object).unwrap();
+    let call = scene.begin(A, link(file, dir, "safe"));
+    scene.finish(call);
+    let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
+    let killed = kill_all(&mut scene, everybody);
+    scene.metadata.put_back(&object, copy);
+    restart(&mut scene, killed);
+    assert!(scene.exists(B, dir, "safe"));
 }
 
 fn lose_while_down(scene: &mut Scene, prefix: &str) {

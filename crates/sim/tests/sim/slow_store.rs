@@ -61,9 +61,8 @@ fn every_kind_of_call_completes() {
     });
 }
 
-/// One is the append, and the other moves the bookmark.
 #[test]
-fn each_change_of_a_series_takes_two_trips() {
+fn each_change_of_a_series_takes_one_trip() {
     let mut scene = Scene::new(1, 1);
     let (dir, latency) = (scene.dirs[0], seconds(1));
     let file = scene.by(C).make(dir, "f", Kind::File);
@@ -71,7 +70,7 @@ fn each_change_of_a_series_takes_two_trips() {
     scene.run_for(seconds(5));
     let began = scene.now();
     (0..10).for_each(|mode| _ = scene.by(C).change(chmod(file, mode)));
-    assert!(scene.now() - began < latency * 23, "{:?}", scene.now() - began);
+    assert!(scene.now() - began < latency * 13, "{:?}", scene.now() - began);
     scene.end();
 }
 

@@ -94,7 +94,15 @@ impl Coherence {
     }
 
     pub(super) fn lapse_size_recalls(&mut self, cx: &mut Context, silence: &impl Silence) {
-        let due = self.pages.truncations.iter().filter(|(_, it)| it.lapses <= cx.now.instant);
+        let is_deaf =
+            |no, file| self.pages.sessions.contains_key(&no) && self.is_gone_deaf(no, file, cx.now.instant);
+        let is_in_vain =
+            |file, it: &Truncation| !it.awaited.is_empty() && it.awaited.iter().all(|&no| is_deaf(no, file));
+        let due = self
+            .pages
+            .truncations
+            .iter()
+            .filter(|&(&file, it)| it.lapses <= cx.now.instant || is_in_vain(file, it));
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
             let (now, awaited) = (cx.now.instant, self.pages.truncations[&file].awaited.clone());
             // Each is asked about, so that their times run side by side.
