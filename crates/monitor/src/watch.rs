@@ -36,6 +36,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 const DOUBT: Duration = Duration::from_millis(800);
 /// A live server whose connection was reset dials again within this.
 const REDIAL: Duration = Duration::from_millis(25);
+const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
 /// The clock stops this long after the last beacon.
 const COAST: Duration = Duration::from_millis(300);
 /// After hearing nobody for this long, the monitor assumes that the fault was its own.
@@ -260,10 +261,14 @@ impl Watch {
         orphans.map(|(conn, _)| *conn).collect()
     }
 
-    /// When a closed connection next turns into a verdict. Silence can wait for the next tick.
+    /// When a closed connection or a holder's silence can next turn into a verdict.
     pub fn next_verdict(&self, now: Instant) -> Instant {
-        let verdicts = self.servers.values().filter_map(|watched| watched.closed_at).map(|at| at + REDIAL);
-        verdicts.filter(|at| *at > now).min().unwrap_or(Instant::NEVER)
+        let closed = self.servers.values().filter_map(|watched| watched.closed_at).map(|at| at + REDIAL);
+        let doubted = self.servers.values().filter(|watched| watched.holds_rank && !watched.is_alive(now));
+        let left = doubted.map(|watched| (watched.heard_after + SILENCE).saturating_sub(self.clock(now)));
+        // The listening clock may be standing still.
+        let silent = left.filter(|left| !left.is_zero()).map(|left| now + left.max(SHORTEST_SLEEP));
+        closed.chain(silent).filter(|at| *at > now).min().unwrap_or(Instant::NEVER)
     }
 
     pub fn sightings(&self, now: Instant) -> Vec<Sighting> {

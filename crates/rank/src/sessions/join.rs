@@ -240,6 +240,7 @@ impl Sessions {
                 replays.pop_front();
             } else {
                 mark!("rank: replays an early change that the journal lost");
+                session.is_as_inherited = false;
             }
             // Only the early replies in an abandoned tail can be missing from the results.
             let replay = time.filter(|_| cx.db.ledger().owe_replays.contains(&no));
@@ -258,14 +259,15 @@ impl Sessions {
 
     /// The session's replays have all run. Returns whether they are durable too, so that it can be welcomed at once.
     pub fn settle(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) -> bool {
-        if self.sessions.get(&no).is_none_or(|session| session.conn != Some(conn)) {
+        let Some(session) = self.sessions.get_mut(&no).filter(|session| session.conn == Some(conn)) else {
             return false;
-        }
+        };
+        let is_as_inherited = std::mem::take(&mut session.is_as_inherited);
         if cx.db.ledger().owe_replays.contains(&no) {
             cx.edit_ledger(Edit::Replayed { session: no });
         }
         coherence.is_back(cx, no);
-        let durable = cx.db.submitted() <= cx.db.durable();
+        let durable = is_as_inherited || cx.db.submitted() <= cx.db.durable();
         if !durable {
             cx.hold(cx.db.submitted(), Held::Welcome(no, conn));
         }

@@ -78,6 +78,8 @@ struct Session {
     vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
     inherited_silence: Option<Absence>,
+    /// This holder has journaled nothing that its first welcome must wait for.
+    is_as_inherited: bool,
     /// Changes that have no result yet, and where to send it.
     running: HashMap<RequestId, Conn>,
     /// Those of them that the client has taken back.
@@ -132,6 +134,7 @@ impl Session {
             has_untold_uses: false,
             vouched_until: Instant(0),
             inherited_silence: None,
+            is_as_inherited: false,
             running: HashMap::default(),
             withdrawn: HashSet::default(),
             open_queries: 0,
@@ -165,7 +168,17 @@ impl Sessions {
             coherence.inherit_cache(cx, no, account.clone());
             let (inherited_silence, is_cut_off) = (Some(record.absence), record.expelled);
             let id_limit = record.end_of_numbered_requests().saturating_add(WINDOW);
-            (no, Session { inherited_silence, is_cut_off, id_limit, ..Session::new(account, now) })
+            let is_as_inherited = !cx.db.ledger().owe_replays.contains(&no);
+            (
+                no,
+                Session {
+                    inherited_silence,
+                    is_as_inherited,
+                    is_cut_off,
+                    id_limit,
+                    ..Session::new(account, now)
+                },
+            )
         });
         let mut stragglers = Stragglers::default();
         stragglers.note_outage(now);

@@ -181,6 +181,7 @@ impl Sessions {
     pub fn end_absence(&mut self, cx: &mut Context, no: SessionNo) {
         if cx.db.ledger().sessions.get(&no).is_some_and(|record| !record.absence.total.is_zero()) {
             cx.edit_ledger(Edit::Absent { session: no, absence: Absence::default() });
+            self.sessions.entry(no).and_modify(|session| session.is_as_inherited = false);
         }
     }
 

@@ -135,10 +135,15 @@ impl EarlyVotes {
             if let Some((_, used_at)) = self.intents.get_mut(&(rank, intent)) {
                 *used_at = cx.now.instant;
             } else if self.intents.len() < MAX_INTENTS {
-                self.intents.insert(
-                    (rank, intent),
-                    (cx.edit_ledger(Edit::PeerIntent { rank, intent, is_held: true }), cx.now.instant),
-                );
+                // One that a predecessor has left is durable, which spares the first shares after a takeover a commit.
+                let is_inherited =
+                    cx.db.ledger().coordinators.get(&rank).is_some_and(|it| it.intents.contains(&intent));
+                let seq = if is_inherited {
+                    0
+                } else {
+                    cx.edit_ledger(Edit::PeerIntent { rank, intent, is_held: true })
+                };
+                self.intents.insert((rank, intent), (seq, cx.now.instant));
             }
         }
         self.needs.insert(txn, needs);

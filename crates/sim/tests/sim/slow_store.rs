@@ -142,3 +142,19 @@ fn a_change_outlives_its_holder_within_a_minute_on_the_slowest_store() {
         });
     }
 }
+
+/// From a kill until a link across ranks has its safe reply, with reads as slow as writes.
+#[test]
+fn a_takeover_and_the_link_that_waits_for_it_take_few_trips() {
+    let mut scene = Scene::with(Shape { witnesses: 1, ..Shape::new(2, 3) }, 0);
+    let (dirs, latency) = (scene.dirs.clone(), millis(100));
+    let file = scene.by(C).make(dirs[0], "reference", Kind::File);
+    scene.inflict(Fault::StoreSlow(latency));
+    scene.run_for(seconds(5));
+    ["a", "b", "c"].into_iter().for_each(|name| _ = scene.by(C).change(link(file, dirs[1], name)));
+    let began = scene.now();
+    scene.kill(0);
+    scene.by(C).change(link(file, dirs[1], "d"));
+    assert!(scene.now() - began < latency * 11, "{:?}", scene.now() - began);
+    scene.end();
+}
