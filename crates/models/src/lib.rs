@@ -12,6 +12,7 @@ mod early_votes;
 mod fencing;
 mod last_renewal;
 mod logs;
+mod popular_links;
 mod programs;
 mod witnesses;
 

@@ -33,6 +33,6 @@ mod view;
 pub use budget::{Budget, Peaks, WorkLimits, cost_of_row};
 pub use stop::{Obstacle, Step, Stop, Writer, require};
 pub use view::{
-    Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows, Rows,
-    ShareKind, TaskName, TreeState, Use, View, Visitor, shadows,
+    Adjust, Area, Claim, FileLocks, FormerCounts, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows,
+    Rows, ShareKind, TaskName, TreeState, Use, View, Visitor, shadows,
 };

@@ -171,6 +171,8 @@ pub enum Breach {
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.
     EagerReply,
+    /// A popular file's readers come before a link that has been answered early.
+    FormerCountsAfterAReply,
     /// A coordinator does not send a participant the shares that it has lost.
     ForgottenShares,
     /// A participant serves the directories in which it may have lost a share.

@@ -2,8 +2,8 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, TreeState, Use, View,
-    Visitor, Writer,
+    Area, FormerCounts, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, TreeState, Use,
+    View, Visitor, Writer,
     rows::{SessionNo, scope_of_links},
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource, quota::TreeId};
@@ -90,6 +90,10 @@ impl Host for RankHost<'_> {
         // An operation asks this about all that its result can reveal.
         self.coherence.looks.note(resource, self.actor, self.now);
         self.coherence.hidden_until(resource, self.actor)
+    }
+
+    fn former_counts(&self, file: Ino) -> &[FormerCounts] {
+        self.coherence.former_counts(file, self.db.durable())
     }
 
     fn has_other_storers(&self, file: Ino) -> bool {

@@ -19,30 +19,54 @@ use crate::{
 pub struct Stat {
     node: Node,
     counts: Option<StoredCounts>,
+    /// A link or an unlink is about to replace those.
+    are_former: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    NoCounts,
+    LatestCounts,
+    /// For the last thing that a query reads. See [`View::former_counts`].
+    CountsAtHand,
+}
+
+impl Wanted {
+    pub fn counts_if(is_wanted: bool) -> Wanted {
+        if is_wanted { Wanted::CountsAtHand } else { Wanted::NoCounts }
+    }
 }
 
 impl Stat {
-    fn of(view: &mut View, node: Node, counts: bool) -> Step<Stat> {
-        let counts = counts.then(|| view.stored_counts(node.handle())).transpose()?;
-        Ok(Stat { counts, node })
+    fn of(view: &mut View, node: Node, wanted: Wanted) -> Step<Stat> {
+        let former = if wanted == Wanted::CountsAtHand { view.former_counts(&node)? } else { None };
+        let counts = match former {
+            None if wanted != Wanted::NoCounts => Some(view.stored_counts(node.handle())?),
+            former => former,
+        };
+        Ok(Stat { counts, node, are_former: former.is_some() })
     }
 
-    pub fn if_local(view: &mut View, entry: Entry, counts: bool) -> Step<Option<Stat>> {
+    pub fn if_local(view: &mut View, entry: Entry, wanted: Wanted) -> Step<Option<Stat>> {
         if view.map.resolve(entry.handle.rank) != view.rank {
             return Ok(None);
         }
-        view.local(entry.handle.ino)?.map(|node| Stat::of(view, node, counts)).transpose()
+        view.local(entry.handle.ino)?.map(|node| Stat::of(view, node, wanted)).transpose()
     }
 
     /// For a step along a path. A file is about to be opened or looked at, so its counts come too if they
     /// can be had at once and kept.
     pub fn for_step(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
-        match Stat::if_local(view, entry, entry.kind != Kind::Directory) {
-            Ok(Some(Stat { node, counts })) => Ok(Some(Stat {
-                node,
-                counts: counts.filter(|&counts| counts.are_steady(false) || are_resting(view, counts)),
-            })),
-            Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Stat::if_local(view, entry, false),
+        match Stat::if_local(view, entry, Wanted::counts_if(entry.kind != Kind::Directory)) {
+            Ok(Some(stat)) => {
+                let can_be_kept = |&counts: &StoredCounts| {
+                    !stat.are_former && (counts.are_steady(false) || are_resting(view, counts))
+                };
+                Ok(Some(Stat { counts: stat.counts.filter(can_be_kept), ..stat }))
+            }
+            Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => {
+                Stat::if_local(view, entry, Wanted::NoCounts)
+            }
             other => other,
         }
     }
@@ -58,7 +82,7 @@ impl Stat {
             let value = stored.into();
             match stored.are_steady(self.node.is_directory()) {
                 true => view.lease_if(worth_a_grant, Resource::counts(ino), scope, value),
-                false if core.cacheable && are_resting(view, stored) => {
+                false if core.cacheable && !self.are_former && are_resting(view, stored) => {
                     view.lease_if(worth_a_grant, Resource::counts(ino), scope_of_links(scope), value)
                 }
                 false => Leased { value, cacheable: false },
@@ -74,7 +98,7 @@ fn are_resting(view: &View, counts: StoredCounts) -> bool {
 
 pub fn getattr(view: &mut View, ino: Ino, counts: bool) -> Step<Answer> {
     let node = view.home(ino)?;
-    Ok(Answer::Node(Stat::of(view, node, counts)?.lease(view, true)))
+    Ok(Answer::Node(Stat::of(view, node, Wanted::counts_if(counts))?.lease(view, true)))
 }
 
 pub fn get_xattr(view: &mut View, caller: &Caller, ino: Ino, name: &Name) -> Step<Answer> {

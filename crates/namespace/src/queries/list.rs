@@ -8,7 +8,10 @@ use rankfs_proto::{
     ops::{Answer, Listed, MAX_PAGE_ENTRIES},
 };
 
-use super::{attributes::Stat, directory::lease_whole};
+use super::{
+    attributes::{Stat, Wanted},
+    directory::lease_whole,
+};
 use crate::{
     rows::Key,
     stop::{Obstacle, Step, Stop, require},
@@ -90,7 +93,7 @@ fn page(view: &mut View, caller: &Caller, dir: Ino, after: &Name, limit: u32, at
 
 /// One busy or damaged inode does not hold up the page.
 fn stat(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
-    match Stat::if_local(view, entry, true) {
+    match Stat::if_local(view, entry, Wanted::LatestCounts) {
         Err(Stop::Damaged | Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Ok(None),
         other => other,
     }

@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{self, Answer, Leased},
 };
 
-use super::attributes::Stat;
+use super::attributes::{Stat, Wanted};
 use crate::{
     rows::{Key, Shadow, is_hidden},
     stop::{Step, require},
@@ -19,7 +19,7 @@ pub fn lookup(view: &mut View, caller: &Caller, dir: Ino, name: &Name, counts: b
     dir.check_search(caller, name)?;
     let entry = view.entry(&dir, name)?;
     let stat = match entry {
-        Some(entry) if counts => Stat::if_local(view, entry, true)?,
+        Some(entry) if counts => Stat::if_local(view, entry, Wanted::CountsAtHand)?,
         Some(entry) => Stat::for_step(view, entry)?,
         None => None,
     };

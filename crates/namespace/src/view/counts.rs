@@ -2,7 +2,7 @@
 
 use rankfs_proto::{Attr, Counts, Handle, Ino, RankId, Resource, mark, ops::SetTime};
 
-use super::{Adjust, Claim, Mode, Node, Pending, View};
+use super::{Adjust, Claim, Mode, Node, Part, Pending, View};
 use crate::{
     rows::{self, Key, StoredCounts},
     stop::{Obstacle, Step, Stop},
@@ -14,6 +14,45 @@ impl View<'_> {
             self.require_current_counts(ino)?;
         }
         self.peek_counts(Handle { ino, rank })
+    }
+
+    /// For a query that reads nothing afterwards. If it can do without waiting for a popular file's latest counts, these are
+    /// the ones that go with all else that it has read. Nobody may cache them.
+    pub fn former_counts(&mut self, file: &Node) -> Step<Option<StoredCounts>> {
+        let series = if file.is_directory() { &[] } else { self.host.former_counts(file.ino) };
+        let Some(&former) = series.iter().find(|former| former.replaced_by > self.plan.depends_on) else {
+            return Ok(None);
+        };
+        let seen = self.plan.depends_on.max(former.written_by);
+        // It still waits for whatever else would keep a reader from them.
+        self.stored_counts(file.handle())?;
+        mark!("rank: shows a popular file's counts from before its undurable links");
+        self.plan.depends_on = seen;
+        Ok(Some(former.counts))
+    }
+
+    /// For another rank's share, before it is staged. If that links or unlinks a popular file which keeps a name whichever of
+    /// the unfinished changes come true, and in whatever order, then it rests on none of them.
+    /// `models/src/popular_links.rs` checks that.
+    pub fn overlook_other_links(&mut self, share: &Part) -> Step<()> {
+        let Some(&Adjust { ino, .. }) = share.adjusts.iter().find(|it| it.links != 0 && it.entries == 0)
+        else {
+            return Ok(());
+        };
+        let (key, series) = (Key::Counts(ino), self.host.former_counts(ino));
+        let Some(&oldest) = series.first() else { return Ok(()) };
+        let lost: usize = series.iter().map(|former| former.lost_links).sum();
+        let losses = lost + self.pending(Pending::Unlink, ino) + share.lost_links(ino);
+        let only_counts = !share.reads.contains_key(&key) && !share.writes.contains_key(&key);
+        if only_counts
+            && Counts::from(oldest.counts).links as usize > losses
+            && self.scope(&key)? != Some(ino)
+        {
+            mark!("rank: a share does not rest on a popular file's undurable links");
+            self.plan.depends_on = self.plan.depends_on.max(oldest.written_by);
+            self.overlooked = Some(key.resource());
+        }
+        Ok(())
     }
 
     /// For a caller that has no use for the link count or the ctime.

@@ -9,7 +9,7 @@ use rankfs_database::{Key as RawKey, Miss, Seq, Wanted};
 use rankfs_proto::{BlockId, Identity, Ino, Resource, quota::TreeId};
 
 use super::{Mode, TreeState};
-use crate::stop::Step;
+use crate::{rows::StoredCounts, stop::Step};
 
 /// What is known of whether a client has an inode open.
 pub enum Use {
@@ -46,6 +46,12 @@ pub trait Host {
 
     /// The record that must be durable before this operation's author learns anything of the resource.
     fn hidden_until(&self, resource: Resource) -> Seq;
+
+    /// A popular file's counts before each of its latest changes, for as far back as those are links and unlinks that are
+    /// neither durable nor answered. The oldest come first.
+    fn former_counts(&self, _file: Ino) -> &[FormerCounts] {
+        &[]
+    }
 
     /// Whether any changes may have been lost that have yet to be sent again.
     fn awaits_writers(&self) -> bool;
@@ -94,6 +100,16 @@ pub trait Host {
 
     /// Says which background task is running now. False if that one must be left out.
     fn begin(&self, task: TaskName) -> bool;
+}
+
+#[derive(Clone, Copy)]
+pub struct FormerCounts {
+    pub counts: StoredCounts,
+    /// Zero if that record has long been durable.
+    pub written_by: Seq,
+    pub replaced_by: Seq,
+    /// How many the record that replaced them took away.
+    pub lost_links: usize,
 }
 
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;

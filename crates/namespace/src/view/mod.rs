@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     chunks::blocks_in,
-    host::{Area, Holders, Host, Pending, ShareKind, TaskName, Use, Visitor},
+    host::{Area, FormerCounts, Holders, Host, Pending, ShareKind, TaskName, Use, Visitor},
     lock_table::FileLocks,
     marks::Standing,
     nodes::Node,
@@ -65,6 +65,8 @@ pub struct View<'a> {
     pub budget: &'a mut Budget,
     pub remote: &'a mut RemoteRows,
     pub plan: Plan,
+    /// The plan does not come to depend on this by reading it.
+    overlooked: Option<Resource>,
     /// The last few local inodes that it read, as they are stored.
     recent: SmallVec<[(Ino, Option<Whereabouts>); 4]>,
 }
@@ -106,7 +108,17 @@ impl<'a> View<'a> {
         budget: &'a mut Budget,
         remote: &'a mut RemoteRows,
     ) -> View<'a> {
-        View { rank, time, map, host, budget, remote, plan: Plan::default(), recent: SmallVec::new() }
+        View {
+            rank,
+            time,
+            map,
+            host,
+            budget,
+            remote,
+            plan: Plan::default(),
+            overlooked: None,
+            recent: SmallVec::new(),
+        }
     }
 
     /// Offers an answer for the client's cache. An operation does this last, when it has read all that it will.
@@ -385,7 +397,9 @@ impl<'a> View<'a> {
     }
 
     fn depend_on(&mut self, resource: Resource) {
-        self.plan.depends_on = self.plan.depends_on.max(self.host.hidden_until(resource));
+        if self.overlooked != Some(resource) {
+            self.plan.depends_on = self.plan.depends_on.max(self.host.hidden_until(resource));
+        }
     }
 
     pub fn scope(&mut self, key: &Key) -> Step<Option<Ino>> {

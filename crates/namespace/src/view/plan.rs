@@ -244,6 +244,11 @@ impl Part {
         self.adjusts.len() + purges.sum::<usize>()
     }
 
+    pub fn lost_links(&self, ino: Ino) -> usize {
+        let adjusts = self.adjusts.iter().filter(|adjust| adjust.ino == ino);
+        adjusts.map(|adjust| adjust.links.min(0).unsigned_abs() as usize).sum()
+    }
+
     /// The rows that carry this part out, if they are the next record.
     pub fn rows(&self, db: &mut Database<impl Ledger>) -> Result<Rows, Miss> {
         let mut rows = Rows::new();

@@ -12,6 +12,7 @@ mod atimes;
 mod cache_lease;
 mod caches;
 mod capabilities;
+mod former_counts;
 mod hellos;
 mod holders;
 mod intents;
@@ -31,7 +32,7 @@ mod vacating;
 use std::{collections::BTreeSet, sync::Arc};
 
 use rankfs_database::Seq;
-use rankfs_namespace::{Mode, Plan, rows::SessionNo};
+use rankfs_namespace::{FormerCounts, Mode, Plan, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, Resource, hash::HashMap};
 
 pub use self::{
@@ -73,6 +74,7 @@ pub struct Coherence {
     long_leases_end: Instant,
     vacating: Vacating,
     undurable: Undurable,
+    former_counts: HashMap<Ino, Vec<FormerCounts>>,
     intents: Intents,
     absent: Absent,
     /// The inherited sessions that have yet to say what they hold.
@@ -99,6 +101,7 @@ impl Coherence {
             long_leases_end: Instant(0),
             vacating: Vacating::default(),
             undurable: Undurable::default(),
+            former_counts: HashMap::default(),
             intents: Intents::default(),
             absent: Absent::new(cx.db.ledger()),
             unready: cx.db.ledger().sessions.keys().copied().collect(),
@@ -143,6 +146,7 @@ impl Coherence {
 
     pub fn became_durable(&mut self, durable: Seq) {
         self.undurable.advance(durable);
+        self.forget_former_counts(durable);
     }
 
     /// Whether nobody has anything of the directory cached. If somebody may have, [`Coherence::vacate`] sees to it.

@@ -159,6 +159,9 @@ impl Rank {
         let crosses_ranks = !plan.remote.is_empty();
         // A client's changes of a program keep their early replies behind its lock, since each takes that again in a replay.
         let is_own_at_once = early || matches!(request.change, Change::UseProgram { .. });
+        if (late.is_some() && replay.is_none()) || Breach::FormerCountsAfterAReply.planted() {
+            self.coherence.keep_former_counts(&mut self.cx.db, &plan.local);
+        }
         let seq = self.record(&plan, edits, rows, is_own_at_once.then_some(no));
         if !early {
             self.cx.db.hurry(seq);

@@ -623,3 +623,8 @@ fn a_watch_rests_on_revokes_and_the_lease() {
         is_noticed_by_script(breach, crate::watches::no_change_escapes_a_review);
     }
 }
+
+#[test]
+fn former_counts_after_a_reply() {
+    is_noticed_by_script(Breach::FormerCountsAfterAReply, crate::popular_files::read_after_an_early_link);
+}

@@ -40,6 +40,7 @@ mod overtaken;
 mod packs;
 mod page_leases;
 mod page_ranges;
+mod popular_files;
 mod programs;
 mod quotas;
 mod rate_limits;
