@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use serde::{Deserialize, Serialize};
 
 use super::{
     Known, Mapping, SystemCall, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
@@ -52,7 +53,8 @@ pub fn only_awaits_its_child(pid: u32) -> Known<bool> {
     Ok(read(pid, "wchan")?.starts_with("do_wait") && threads(pid)?.len() == 1 && children(pid)?.len() == 1)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Descriptor {
     pid: u32,
     /// None stands for any that the process may have, if the mount cannot see them.

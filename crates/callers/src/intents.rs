@@ -1,5 +1,7 @@
 //! What a thread means to do, by the call in which it waits.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     Known, SystemCall, Unknown, aside, calls, field, has_no_code, read, stack, ticks_used, waiting_call,
     waits_in,
@@ -108,7 +110,8 @@ pub async fn is_in_call(pid: u32, wanted: libc::c_long) -> bool {
 }
 
 /// What tells the call in which a thread waits from its later ones.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CallMark {
     call: String,
     sleeps: u64,

@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use rankfs_proto::Ino;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use crate::files::{self, spawn_blocking, unless_stuck};
@@ -33,7 +34,8 @@ pub struct MountPoints {
 }
 
 /// What is left of a mount whose file another client has renamed.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LostBind {
     pub file: Ino,
     pub allowed: Allowed,
@@ -54,7 +56,7 @@ pub struct Point {
 }
 
 /// What can still be done with the file or directory that a mount lies on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Allowed {
     /// That is bound onto itself.
     All,
@@ -63,6 +65,8 @@ pub enum Allowed {
     Nothing,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Namespace {
     /// The target of its link in `/proc`.
     pub name: PathBuf,

@@ -4,6 +4,7 @@ use std::{cell::OnceCell, ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
 
 use libc::*;
 use rankfs_proto::Name;
+use serde::{Deserialize, Serialize};
 
 use super::{
     SystemCall,
@@ -43,7 +44,7 @@ const OLDER_PASSING: &[c_long] = &[
 #[cfg(not(target_arch = "x86_64"))]
 const OLDER_PASSING: &[c_long] = &[];
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Pass,
     /// A rename or an `rmdir`, of paths that end in these names.

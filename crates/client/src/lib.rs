@@ -13,6 +13,7 @@ mod lock_set;
 pub mod machine;
 mod paths;
 pub mod revocations;
+pub mod saving;
 pub mod sealing;
 mod user;
 

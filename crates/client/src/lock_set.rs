@@ -62,3 +62,9 @@ impl<T: Copy + PartialEq> LockSet<T> {
         taken
     }
 }
+
+impl<T> FromIterator<(FileLock, T)> for LockSet<T> {
+    fn from_iter<I: IntoIterator<Item = (FileLock, T)>>(locks: I) -> Self {
+        LockSet(locks.into_iter().map(|(lock, tag)| (key(&lock), (lock, tag))).collect())
+    }
+}

@@ -3,14 +3,21 @@
 use std::{
     io::{self, IoSlice},
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst, fence},
+    },
+    thread,
+    time::Duration,
 };
 
+use crossbeam_utils::CachePadded;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{OFlags, fcntl_getfl, fcntl_setfl},
     io::retry_on_intr,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Encoded, Errno, InitFlags, Notifier, Opcode, Request, RequestId, wire};
 
@@ -27,7 +34,8 @@ pub struct Terms {
 }
 
 /// All that another process must know of INIT to serve the same connection. It is fixed for a mount's life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Agreed {
     pub kernel_minor: u32,
     pub flags: InitFlags,
@@ -49,6 +57,7 @@ impl Agreed {
 #[derive(Clone)]
 pub struct Connection {
     device: Arc<OwnedFd>,
+    is_reading: Arc<CachePadded<AtomicBool>>,
     agreed: Agreed,
 }
 
@@ -113,7 +122,11 @@ impl Connection {
     /// For a device whose INIT has been answered, perhaps by another process.
     pub fn resume(device: OwnedFd, agreed: Agreed) -> io::Result<Connection> {
         fcntl_setfl(&device, fcntl_getfl(&device)? | OFlags::NONBLOCK)?;
-        Ok(Connection { device: Arc::new(device), agreed })
+        Ok(Connection {
+            device: Arc::new(device),
+            is_reading: Arc::new(AtomicBool::new(true).into()),
+            agreed,
+        })
     }
 
     pub fn agreed(&self) -> Agreed {
@@ -124,8 +137,18 @@ impl Connection {
         Notifier(self.clone())
     }
 
+    pub(crate) fn set_reading(&self, is_reading: bool) {
+        self.is_reading.store(is_reading, SeqCst);
+    }
+
     pub(crate) fn read(&self, buffer: &mut [u8]) -> Read {
         use rustix::io::Errno as E;
+        // Either this reader is seen to have begun its round, or it sees that it must not read.
+        fence(SeqCst);
+        if !self.is_reading.load(SeqCst) {
+            thread::sleep(Duration::from_millis(1));
+            return Read::Nothing;
+        }
         match rustix::io::read(self, buffer) {
             Ok(0) | Err(E::NODEV | E::CONNABORTED) => Read::Ended,
             Ok(length) => Read::Request(length),

@@ -30,6 +30,11 @@ pub trait Filesystem: Send + Sync + 'static {
         None
     }
 
+    /// Whether this request is served even while the [gate](crate::Gate) is closed.
+    fn passes_the_gate(&self, _: &Request) -> bool {
+        false
+    }
+
     /// The kernel has dropped so many of its references to an inode.
     fn forget(&self, _id: INodeNo, _lookups: u64) {}
 

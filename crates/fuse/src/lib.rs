@@ -9,6 +9,7 @@
 mod connection;
 mod encoded;
 mod filesystem;
+mod gate;
 mod interrupts;
 mod mounting;
 mod notices;
@@ -22,6 +23,7 @@ mod wire;
 pub use connection::{Agreed, Connection, Terms};
 pub use encoded::Encoded;
 pub use filesystem::Filesystem;
+pub use gate::Gate;
 pub use mounting::{Config, MountOption, mount, mount_on_block_device, open_device};
 pub use notices::Notifier;
 pub use readers::{Arrivals, Readers, Staffing, leave_core};

@@ -21,6 +21,11 @@ impl Pending {
         Pending { connection: Some(connection.clone()), request }
     }
 
+    /// Somebody else is to answer.
+    pub fn withhold(mut self) {
+        self.connection = None;
+    }
+
     fn send(&mut self, answer: Encoded) {
         if let Some(connection) = self.connection.take() {
             connection.answer(self.request, answer);
@@ -119,6 +124,15 @@ impl ReplyCreate {
 }
 
 impl ReplyWrite {
+    /// For a write that another process has read, and left unanswered.
+    pub fn inherited(connection: &Connection, request: RequestId) -> ReplyWrite {
+        ReplyWrite(Pending::new(&Arc::new(connection.clone()), request))
+    }
+
+    pub fn request(&self) -> RequestId {
+        self.0.request
+    }
+
     pub fn written(self, size: u32) {
         self.encoded(&Encoded::empty().and(&wire::WriteOut { size, padding: 0 }));
     }

@@ -2,9 +2,9 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Errno, FileHandle, INodeNo, RequestId, wire};
+use crate::{Errno, FileHandle, INodeNo, RequestId, WriteFlags, wire};
 
 macro_rules! opcodes {
     ($($name:ident = $number:literal,)*) => {
@@ -101,6 +101,18 @@ impl<'a> Request<'a> {
     pub fn file_of_getattr(&self) -> Option<FileHandle> {
         let get: wire::GetattrIn = self.arguments().next().ok().filter(|_| self.opcode == Opcode::Getattr)?;
         (get.getattr_flags & wire::GETATTR_FH != 0).then_some(FileHandle(get.fh))
+    }
+
+    /// Whether it is the write-back of a mapping's pages.
+    pub fn is_write_back(&self) -> bool {
+        let is_of_the_cache =
+            |it: wire::TransferIn| it.transfer_flags & WriteFlags::FUSE_WRITE_CACHE.bits() != 0;
+        self.opcode == Opcode::Write && self.arguments().next().is_ok_and(is_of_the_cache)
+    }
+
+    /// As the device gave it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [self.header.as_bytes(), self.body].concat()
     }
 
     pub(crate) fn arguments(&self) -> Arguments<'a> {

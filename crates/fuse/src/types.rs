@@ -6,13 +6,14 @@ use std::{
 };
 
 use bitflags::bitflags;
+use serde::{Deserialize, Serialize};
 
 use crate::wire;
 
 macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(pub u64);
     )*};
 }
@@ -276,6 +277,18 @@ bitflags! {
         const FUSE_DIRECT_IO_ALLOW_MMAP = 1 << 36;
         const FUSE_NO_EXPORT_SUPPORT = 1 << 38;
         const FUSE_HAS_SYNCFS = 1 << 44;
+    }
+}
+
+impl Serialize for InitFlags {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.bits().serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for InitFlags {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<InitFlags, D::Error> {
+        u64::deserialize(from).map(InitFlags::from_bits_retain)
     }
 }
 

@@ -14,6 +14,7 @@ mod last_renewal;
 mod logs;
 mod popular_links;
 mod programs;
+mod succession;
 mod witnesses;
 
 use std::{fmt::Debug, hash::Hash};

@@ -7,7 +7,7 @@ use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
 use rankfs_fuse::{
     Encoded, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, LockOwner, LockType, Mode,
-    OpenFlags, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
+    Opcode, OpenFlags, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
     ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, Terms, Whence, WriteFlags, XattrFlags,
 };
@@ -120,6 +120,11 @@ impl Filesystem {
 impl rankfs_fuse::Filesystem for Filesystem {
     fn answer_at_once(&self, req: &Request) -> Option<Encoded> {
         self.0.answer_from_cache(req)
+    }
+
+    /// The work in hand may be waiting for these, and no more of them come once the programs have been held up.
+    fn passes_the_gate(&self, req: &Request) -> bool {
+        req.is_write_back() || matches!(req.opcode(), Opcode::Release | Opcode::Releasedir) || self.0.kernel.is_the_helper(req.pid())
     }
 
     /// `umount` waits for this.
@@ -356,14 +361,14 @@ impl rankfs_fuse::Filesystem for Filesystem {
              kind: LockType, pid: u32, waits: bool, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         let lock = convert::file_lock(LockFamily::Fcntl, kind, owner.0, pid, first, last);
-        self.0.serve(req, reply, |call| call.lock(file, lock, waits.then_some(req.request_id())));
+        self.0.serve(req, reply, |call| call.lock(file, lock, waits.then(|| (req.request_id(), req.to_bytes()))));
     }
 
     fn flock(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
              waits: bool, reply: ReplyEmpty) {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         let lock = convert::file_lock(LockFamily::Flock, kind, owner.0, pid, 0, u64::MAX);
-        self.0.serve(req, reply, |call| call.lock(file, lock, waits.then_some(req.request_id())));
+        self.0.serve(req, reply, |call| call.lock(file, lock, waits.then(|| (req.request_id(), req.to_bytes()))));
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {

@@ -9,8 +9,10 @@ use parking_lot::RwLock;
 use rankfs_fuse::FileHandle;
 use rankfs_proto::Errno;
 use rustc_hash::FxHashMap;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::serve::Result;
+use crate::succession::Parts;
 
 pub struct Handles<T> {
     next: AtomicU64,
@@ -26,6 +28,30 @@ impl<T> Handles<T> {
         let handle = FileHandle(self.next.fetch_add(1, Ordering::Relaxed));
         self.open.write().insert(handle, value.into());
         handle
+    }
+
+    pub fn all(&self) -> Vec<Arc<T>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    /// Each keeps its number.
+    pub fn pass<S: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        parts: &mut Parts,
+        save: impl Fn(&T) -> S,
+        resume: impl Fn(FileHandle, S) -> Arc<T>,
+    ) {
+        let all = || self.open.read().iter().map(|(&handle, it)| (handle, save(it))).collect::<Vec<_>>();
+        parts.pass(
+            name,
+            || (self.next.load(Ordering::Relaxed), all()),
+            |(next, all): (u64, Vec<(FileHandle, S)>)| {
+                self.next.store(next, Ordering::Relaxed);
+                *self.open.write() =
+                    all.into_iter().map(|(handle, it)| (handle, resume(handle, it))).collect();
+            },
+        );
     }
 
     pub fn get(&self, handle: FileHandle) -> Result<Arc<T>> {

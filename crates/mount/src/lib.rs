@@ -9,6 +9,7 @@
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel_cache`].
 //!
 //! Once an eviction has robbed the client of something, the mount [stops](stop). If its process dies, the [`keeper`] ends it safely.
+//! It can also be handed to a new process while its jobs run, which is [`succession`].
 
 mod cached;
 mod convert;
@@ -29,6 +30,7 @@ mod sealed;
 mod serve;
 mod snapshots;
 mod stop;
+mod succession;
 mod whereabouts;
 
 use std::{
@@ -51,7 +53,9 @@ use rankfs_proto::{
     access::{READ, WRITE},
 };
 pub use sealed::control::{remove_sealed, seal, seal_report};
+use serde::{Deserialize, Serialize};
 pub use stop::{State, state};
+pub use succession::{Predecessor, Replaced, Succession, WAITER_COMMAND, Wish, replace, run_waiter};
 use tokio::sync::oneshot;
 pub use whereabouts::{Whereabouts, whereabouts};
 
@@ -60,11 +64,13 @@ use crate::{
     dispatch::Filesystem,
     fuse::{
         attach::{self, Attached, Tripwire},
-        readers, table,
+        table,
     },
+    helper::Helper,
     keeper::Keeper,
-    sealed::Sealed,
+    kernel_cache::{Kernel, SpillFile},
     serve::Shared,
+    succession::{Baton, Estate, Intake, Listener},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +97,8 @@ pub enum Error {
     Keeper(io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
+    #[error(transparent)]
+    TakingOver(#[from] io::Error),
     #[error("some changes were lost before they were safe: {0}")]
     Lost(Errno),
 }
@@ -99,23 +107,32 @@ pub enum Error {
 /// and a [`KEEPER_COMMAND`].
 pub struct Mount {
     session: Session,
-    tripwire: Option<Tripwire>,
+    estate: Estate,
+    succession: Option<Succession>,
+    /// None if it has been taken over, and so is fit for use already.
+    start: Option<Start>,
+}
+
+/// What is settled as a mount is made. Its successors keep to that, whatever they would have chosen.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Traits {
+    root: Handle,
+    is_read_only: bool,
+    kernel_checks_acls: bool,
+    kernel_decides: bool,
+    guards_access: bool,
+}
+
+struct Start {
     accepts_unsaved_syncs: bool,
-    shared: Arc<Shared>,
-    entry: Mounted,
     /// What it does, and why, if the kernel tells it of neither `syncfs` nor `umount`.
     fallback: Option<String>,
 }
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
-        callers::before_spawning(rankfs_fuse::leave_core);
-        callers::find_own_proc().map_err(Error::ForeignProc)?;
-        if let Err(lack) = callers::prove_sight()
-            && !options.is_frozen()
-        {
-            return Err(Error::Blind(lack));
-        }
+        check_sight(options)?;
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
         let root = match &top {
@@ -128,29 +145,19 @@ impl Mount {
         let writing = client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
-        let guards_access = !(is_read_only && root_reads_all) && callers::can_trace();
-        let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
-        let kernel_checks_acls = options.kernel_checks_acls(top.as_ref().map(|top| &top.core));
-        let shared =
-            Arc::new(Shared::new(client, root, path.to_owned(), options, sealed, kernel_checks_acls));
-        let keeper = Keeper::start(options.keeper.clone()).map_err(Error::Keeper)?;
-        shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
-        // The pages of a snapshot stay true, and a user's keeper could not drop them.
-        if !options.is_frozen() {
-            shared.open_files.list_in(keeper.ledger.clone());
-        }
-        shared.hold_what_the_kernel_has(root);
+        let traits = Traits {
+            root,
+            is_read_only,
+            kernel_checks_acls: options.kernel_checks_acls(top.as_ref().map(|top| &top.core)),
+            kernel_decides: options.sealed && root_reads_all,
+            guards_access: !(is_read_only && root_reads_all) && callers::can_trace(),
+        };
+        let kernel =
+            Kernel::with(root, Helper::new(path.to_owned(), Helper::new_secret()), SpillFile::open());
+        let (shared, keeper) = assemble(client, kernel, options, traits)?;
         if let Some(top) = top {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
         }
-        tokio::spawn(Shared::await_stop(Arc::downgrade(&shared)));
-        shared.keep_spare_threads();
-        if options.is_synchronous() {
-            shared.client.make_synchronous();
-        }
-        tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
-        tokio::spawn(Shared::vouch_for_writers(Arc::downgrade(&shared)));
-        tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
         if callers::has_a_private_pid_namespace() && !shared.sealed.kernel_decides {
             tracing::info!("{}", outsiders::REFUSAL);
         }
@@ -158,6 +165,7 @@ impl Mount {
         let config = options.config(is_read_only);
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
+        let baton = Arc::new(Baton::new().map_err(Error::Keeper)?);
         let mut fallback = None;
         let accepts_unsaved_syncs = options.accepts_unsaved_syncs();
         let if_not_told = |mut why: String| {
@@ -170,22 +178,31 @@ impl Mount {
         let filesystem = Filesystem(shared.clone());
         let Attached { connection, tripwire } = attach::attach(&filesystem, path, &config, if_not_told)
             .map_err(|error| Error::Mount(path.to_owned(), error))?;
-        let session = Session::new(connection.clone(), filesystem, options.staffing());
-        shared.kernel.connect(connection.notifier(), session.readers());
-        shared.readers.get_or_init(|| session.readers());
+        let session = Session::new(connection, filesystem, options.staffing());
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
-        shared.kernel.note_entry(&entry);
-        let outlasting = tripwire.as_ref().map(Tripwire::files);
-        keeper.hold(connection.as_fd(), &entry, outlasting).map_err(Error::Keeper)?;
-        if let Err(error) = entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
+        let sign_of_life = predecessors::evict_the_dead(&shared.client, &entry)
+            .and_then(|stem| predecessors::show_life(&shared.client, &entry, &stem))
+            .inspect_err(|error| {
+                tracing::info!("if this mount is killed, its locks will stay for 45 s: {error}")
+            });
+        let listener = options.succession.as_ref().and_then(|_| {
+            Listener::bind(&entry)
+                .inspect_err(|error| tracing::info!("this mount cannot be replaced: {error}"))
+                .ok()
+        });
+        let estate =
+            Estate { shared, traits, entry, baton, tripwire, sign_of_life: sign_of_life.ok(), listener };
+        estate.connect(&session, &keeper)?;
+        if let Err(error) = estate.entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }
-        Ok(Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, fallback })
+        let start = Some(Start { accepts_unsaved_syncs, fallback });
+        Ok(Mount { session, estate, succession: options.succession.clone(), start })
     }
 
     /// Its line in the machine's table of mounts.
     pub fn entry(&self) -> Mounted {
-        self.entry.clone()
+        self.estate.entry.clone()
     }
 
     /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
@@ -193,12 +210,11 @@ impl Mount {
     ///
     /// Calls `on_ready` once it is fit for use, with how it has had to fall back, if it has.
     pub async fn serve(self, on_ready: impl FnOnce(Option<String>) + Send + 'static) -> Result<(), Error> {
-        let Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, mut fallback } = self;
-        let _alive = predecessors::succeed(&shared.client, &entry).inspect_err(|error| {
-            tracing::info!("if this mount is killed, its locks will stay for 45 s: {error}")
-        });
+        let Mount { session, estate, succession, start } = self;
+        let Estate { shared, entry, tripwire, .. } = &estate;
         let (needs_canary, mount) = (tripwire.is_some(), shared.clone());
-        tokio::spawn(async move {
+        let starting = tokio::spawn(async move {
+            let Some(Start { accepts_unsaved_syncs, mut fallback }) = start else { return };
             if needs_canary && let Err(why) = mount.place_canary().await {
                 fallback = Some(fall_back(&mount, accepts_unsaved_syncs, why));
             }
@@ -208,7 +224,11 @@ impl Mount {
         let (tell, unmounting) = oneshot::channel();
         *shared.on_unmount.lock() = Some(tell);
         let serving = async {
-            let served = readers::spawn_blocking(move || session.run()).await;
+            #[allow(
+                clippy::disallowed_methods,
+                reason = "this thread is no reader, and the work is no chore"
+            )]
+            let served = tokio::task::spawn_blocking(move || session.run()).await;
             shared.on_unmount.lock().take();
             served
         };
@@ -229,9 +249,61 @@ impl Mount {
                 never = letting_go => never,
             }
         };
-        let (served, closed) = tokio::join!(serving, closing);
+        let being_replaced = async {
+            _ = starting.await;
+            estate.await_successor(succession.as_ref()).await
+        };
+        let (served, closed) = tokio::select! {
+            ended = async { tokio::join!(serving, closing) } => ended,
+            never = being_replaced => match never {},
+        };
+        estate.sign_of_life.iter().for_each(|it| _ = std::fs::remove_file(&it.path));
+        estate.listener.iter().for_each(Listener::remove);
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)
+    }
+}
+
+fn check_sight(options: &Options) -> Result<(), Error> {
+    callers::before_spawning(rankfs_fuse::leave_core);
+    callers::find_own_proc().map_err(Error::ForeignProc)?;
+    callers::prove_sight().or_else(|lack| if options.is_frozen() { Ok(()) } else { Err(Error::Blind(lack)) })
+}
+
+/// Starts a mount's keeper and its tasks. It asks nothing of a rank.
+fn assemble(
+    client: Client,
+    kernel: Kernel,
+    options: &Options,
+    traits: Traits,
+) -> Result<(Arc<Shared>, Keeper), Error> {
+    let shared = Arc::new(Shared::new(client, kernel, options, traits));
+    let keeper = Keeper::start(options.keeper.clone()).map_err(Error::Keeper)?;
+    shared.client.keep_killed_callers(&keeper.ledger.header.last_chance);
+    // The pages of a snapshot stay true, and a user's keeper could not drop them.
+    if !options.is_frozen() {
+        shared.open_files.list_in(keeper.ledger.clone());
+    }
+    shared.hold_what_the_kernel_has(traits.root);
+    tokio::spawn(Shared::await_stop(Arc::downgrade(&shared)));
+    shared.keep_spare_threads();
+    if options.is_synchronous() {
+        shared.client.make_synchronous();
+    }
+    tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
+    tokio::spawn(Shared::vouch_for_writers(Arc::downgrade(&shared)));
+    tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
+    Ok((shared, keeper))
+}
+
+impl Estate {
+    /// Before the first request is served.
+    fn connect(&self, session: &Session, keeper: &Keeper) -> Result<(), Error> {
+        let Intake { gate, readers } = self.shared.intake.get_or_init(|| Intake::of(session));
+        self.shared.kernel.connect(gate.connection().notifier(), readers.clone());
+        self.shared.kernel.note_entry(&self.entry);
+        let outlasting = self.tripwire.as_ref().map(Tripwire::files);
+        keeper.hold(gate.connection().as_fd(), &self.entry, &self.baton, outlasting).map_err(Error::Keeper)
     }
 }
 

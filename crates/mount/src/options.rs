@@ -22,6 +22,8 @@ pub struct Options {
     pub source: String,
     /// The program to run as the mount's keeper, which is this one unless that has no [`KEEPER_COMMAND`](crate::KEEPER_COMMAND).
     pub keeper: std::path::PathBuf,
+    /// None if the mount cannot be replaced.
+    pub succession: Option<crate::Succession>,
     /// The directory of the file system that appears at the mount point.
     pub root: String,
     // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. Turn it on to
@@ -72,6 +74,7 @@ impl Options {
         Options {
             source,
             keeper: "/proc/self/exe".into(),
+            succession: None,
             root: "/".to_owned(),
             allow_other: false,
             sealed: false,

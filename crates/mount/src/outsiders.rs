@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rankfs_fuse::Request;
 use rankfs_proto::Caller;
 
+use crate::succession::Parts;
 use crate::{
     callers::UNSEEN,
     serve::{Shared, caller_of},
@@ -44,6 +45,16 @@ impl Shared {
         } else {
             caller_of(request)
         }
+    }
+
+    pub fn pass_shortcomings(&self, parts: &mut Parts) {
+        let Shortcomings { has_met_an_outsider, all } = &self.shortcomings;
+        parts.flag("has met an outsider", has_met_an_outsider);
+        parts.pass(
+            "shortcomings",
+            || all.lock().clone(),
+            |all: Vec<String>| all.iter().for_each(|it| self.report_shortcoming(it)),
+        );
     }
 
     pub fn report_shortcoming(&self, effect: &str) {

@@ -28,21 +28,17 @@ const OLD: Duration = Duration::from_secs(3600);
 
 /// This mount's own file.
 pub struct SignOfLife {
-    path: PathBuf,
-    _locked: File,
+    pub path: PathBuf,
+    pub locked: File,
 }
 
-impl Drop for SignOfLife {
-    fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
-    }
+pub fn private_folder(user: u32, name: &str) -> PathBuf {
+    if user == 0 { format!("/run/{name}") } else { format!("/run/user/{user}/{name}") }.into()
 }
 
-pub fn succeed(client: &Client, mount: &Mounted) -> io::Result<SignOfLife> {
-    let folder = match rustix::process::geteuid().as_raw() {
-        0 => PathBuf::from("/run/rankfs-mounts"),
-        user => PathBuf::from(format!("/run/user/{user}/rankfs-mounts")),
-    };
+/// Returns how the paths of this mount point's files begin.
+pub fn evict_the_dead(client: &Client, mount: &Mounted) -> io::Result<PathBuf> {
+    let folder = private_folder(rustix::process::geteuid().as_raw(), "rankfs-mounts");
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     let boot = crate::callers::machine::boot_id()?;
     let stem = format!("{:016x}", FxBuildHasher.hash_one((boot, &mount.path)));
@@ -54,15 +50,19 @@ pub fn succeed(client: &Client, mount: &Mounted) -> io::Result<SignOfLife> {
             _ = remove_if_long_dead(&path);
         }
     }
+    Ok(folder.join(stem))
+}
+
+pub fn show_life(client: &Client, mount: &Mounted, stem: &Path) -> io::Result<SignOfLife> {
     // A file system has this entry for as long as it lasts. Its name is soon used again, but not its inode number.
     let entries = ["-fuseblk", ""].map(|suffix| format!("/sys/class/bdi/{}{suffix}", mount.device()));
     let mut entries = entries.iter().filter_map(|entry| Some((entry, inode_of(entry)?)));
     let (entry, inode) = entries.next().ok_or(io::ErrorKind::NotFound)?;
-    let path = folder.join(format!("{stem}.{:016x}", rand::random::<u64>()));
+    let path = stem.with_extension(format!("{:016x}", rand::random::<u64>()));
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
     flock(&file, FlockOperation::LockExclusive)?;
     file.write_all(format!("{} {entry} {inode}", client.secret()).as_bytes())?;
-    Ok(SignOfLife { path, _locked: file })
+    Ok(SignOfLife { path, locked: file })
 }
 
 fn inode_of(path: &str) -> Option<u64> {

@@ -15,7 +15,7 @@ const MAX_NOTED: usize = 4096;
 
 /// The threads that have had their turn, and have yet to take the locks.
 #[derive(Default)]
-pub struct Turns(Mutex<FxHashSet<u32>>);
+pub struct Turns(pub Mutex<FxHashSet<u32>>);
 
 impl Call {
     pub fn paces_walks(&self) -> bool {

@@ -4,22 +4,25 @@
 
 use std::{
     future::ready,
-    path::PathBuf,
     pin::Pin,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+        mpsc,
+    },
     time::Duration,
 };
 
 use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
-use rankfs_fuse::{INodeNo, Readers, Request};
+use rankfs_fuse::{Gate, INodeNo, Request};
 use rankfs_net::Threads;
 use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ, load::Thread};
 use tokio::sync::oneshot;
 
 use crate::{
-    Options,
+    Options, Traits,
     callers::{self, kills::Kills, mount_points::MountPoints},
     fuse::{
         answer::{Answer, Fail},
@@ -37,6 +40,7 @@ use crate::{
     rate_limits::Turns,
     sealed::Sealed,
     snapshots::{Past, is_past},
+    succession::{Intake, Parts},
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -81,10 +85,12 @@ pub struct Shared {
     pub loans: Option<Arc<Loans>>,
     pub atimes: Atimes,
     pub shortcomings: Shortcomings,
-    pub readers: OnceLock<Arc<Readers>>,
+    pub intake: OnceLock<Intake>,
     pub recent_groups: RecentGroups,
     /// Whom to tell that the mount is ending. It drops what it is sent once all changes are safe.
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
+    /// How many requests have become tasks, and have yet to end.
+    waiting: AtomicUsize,
     pub kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: Threads,
@@ -119,18 +125,11 @@ impl Call {
 }
 
 impl Shared {
-    pub fn new(
-        client: Client,
-        root: Handle,
-        mount_point: PathBuf,
-        options: &Options,
-        sealed: Sealed,
-        kernel_checks_acls: bool,
-    ) -> Shared {
+    pub fn new(client: Client, kernel: Kernel, options: &Options, traits: Traits) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
         client.name_jobs_by(callers::scheduler_job);
-        let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
+        let (files, kernel) = (Files::new(client.clone()), Arc::new(kernel));
         let is_root_squashed = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_err();
         Shared {
             loans: options.lends().then(|| Loans::new(client.clone(), kernel.clone())),
@@ -140,7 +139,7 @@ impl Shared {
             files,
             client,
             kernel,
-            kernel_checks_acls,
+            kernel_checks_acls: traits.kernel_checks_acls,
             open_files: OpenFiles::new(),
             open_directories: Handles::new(),
             listing_shares: ListingShares::default(),
@@ -152,17 +151,58 @@ impl Shared {
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
-            sealed,
+            sealed: Sealed::new(traits.kernel_decides, traits.guards_access),
             atimes: options.atimes(),
             shortcomings: Shortcomings::default(),
-            readers: OnceLock::new(),
+            intake: OnceLock::new(),
             recent_groups: RecentGroups::new(),
             canary: Canary::default(),
             on_unmount: Mutex::default(),
+            waiting: AtomicUsize::new(0),
             kills: Kills::default(),
             runtime: tokio::runtime::Handle::current(),
             bulk: Threads::start(BULK_THREADS),
         }
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.intake.get().expect("it is connected").gate
+    }
+
+    /// Saves every table for a [successor](crate::succession), or loads them.
+    pub fn pass(self: &Arc<Self>, parts: &mut Parts) {
+        #[rustfmt::skip]
+        let Shared {
+            client, files, kernel, page_cache, open_files, lock_waits, jobs, turns, bound_entries, mount_points, past, loans,
+            // These are passed below, by way of the whole mount.
+            sealed: _, open_directories: _, listing_shares: _, directory_locks: _, shortcomings: _,
+            // It is among the open requests.
+            canary: _,
+            // The successor has its own from its start.
+            kernel_checks_acls: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
+            // These are empty at rest, or only save time.
+            waiting: _, closings: _, rehearsals: _, recent_groups: _, kills: _,
+        } = &**self;
+        kernel.pass(parts, client);
+        self.pass_sealed(parts);
+        loans.iter().for_each(|loans| loans.pass(parts));
+        open_files.pass(parts, self);
+        page_cache.pass(parts);
+        self.pass_open_directories(parts);
+        self.pass_directory_locks(parts);
+        lock_waits.pass(parts);
+        jobs.pass(parts);
+        bound_entries.pass(parts);
+        parts.table("turns", &turns.0);
+        parts.pass(
+            "lost binds",
+            || mount_points.lost.read().clone(),
+            |saved| *mount_points.lost.write() = saved,
+        );
+        past.pass(parts);
+        self.pass_shortcomings(parts);
+        // Last, once all that it holds is held.
+        parts.pass("client", || files.save(), |saved| files.resume(saved));
     }
 
     /// Makes all changes safe, those in mapped pages too, for a caller that may not hear of an error.
@@ -295,26 +335,44 @@ impl Shared {
         };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         let outcome = if R::IS_AWAITED {
-            rankfs_net::await_here(work.as_mut(), || self.readers.get().is_none_or(|it| it.has_request()))
+            rankfs_net::await_here(work.as_mut(), || {
+                self.intake.get().is_none_or(|it| it.readers.has_request())
+            })
         } else {
             (&mut work).now_or_never()
         };
         match outcome {
-            Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
-                pid,
-                if_killed,
-                reply,
-                Box::pin(ready(Err(Errno::Stale))),
-            ))),
+            Some(Err(Errno::Stale)) => {
+                self.spawn_wait(pid, if_killed, reply, Box::pin(ready(Err(Errno::Stale))))
+            }
             Some(result) => self.finish(pid, reply, result),
-            None => drop(tokio::spawn(self.clone().wait(pid, if_killed, reply, work))),
+            None => self.spawn_wait(pid, if_killed, reply, work),
         }
+    }
+
+    fn spawn_wait<T: Send + 'static>(
+        self: &Arc<Self>,
+        pid: u32,
+        if_killed: IfKilled,
+        reply: impl Answer<T>,
+        work: Pin<Box<impl Future<Output = Result<T>> + Send + 'static>>,
+    ) {
+        self.waiting.fetch_add(1, SeqCst);
+        let mount = self.clone();
+        tokio::spawn(async move {
+            mount.wait(pid, if_killed, reply, work).await;
+            mount.waiting.fetch_sub(1, SeqCst);
+        });
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        self.waiting.load(SeqCst) > 0
     }
 
     /// A signal that the process survives does not end the wait, because after EINTR it would make
     /// the change again. A killed process is let go.
     async fn wait<T, R: Answer<T>>(
-        self: Arc<Self>,
+        &self,
         pid: u32,
         if_killed: IfKilled,
         reply: R,

@@ -13,6 +13,7 @@ mod reads;
 mod reply;
 mod seals;
 mod shell;
+mod succession;
 mod syncs;
 mod watches;
 
@@ -38,6 +39,7 @@ use tokio::{
 pub use reads::StatFs;
 pub use reply::Reply;
 use shell::{Finished, Shell, Waiter};
+pub(crate) use succession::SavedClient;
 
 use crate::{
     ConnectError, Error, Loss, Paths, Result, SessionEnd, SessionId, Stats, Ticket,

@@ -56,6 +56,8 @@ pub(super) struct Shell {
     pub last_chance: Option<&'static AtomicU64>,
     /// The credentials that were known to be revoked at its start.
     pub revoked: Arc<std::collections::BTreeSet<String>>,
+    /// While it is [frozen](super::Client::freeze), with the events that have come since.
+    pub frozen: Option<Vec<Event<()>>>,
     credential: Credential,
     data_watch: Watch,
     next_look: Instant,
@@ -88,6 +90,7 @@ impl Shell {
             threads_to_name: None,
             last_chance: None,
             revoked: Arc::default(),
+            frozen: None,
             credential,
             data_watch,
             next_look: Instant(0),
@@ -208,6 +211,9 @@ impl Machine for Shell {
     }
 
     fn handle(&mut self, now: Now, event: Event<()>, out: &mut Vec<Effect<()>>) {
+        if let Some(events) = &mut self.frozen {
+            return events.push(event);
+        }
         let is_shut_out = matches!(event, Event::Closed { .. }) && self.credential.has_ended();
         self.machine.handle(now, event, out);
         if is_shut_out {
@@ -216,6 +222,9 @@ impl Machine for Shell {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {
+        if self.frozen.is_some() {
+            return Instant::NEVER;
+        }
         self.watch_contents(now.instant);
         // What either machine does may give the other more to do. Contents must hear of an eviction before they
         // build another commit.

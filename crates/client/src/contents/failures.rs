@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_proto::{Caller, Errno, Ino, access::Job, probe::Breach};
+use serde::{Deserialize, Serialize};
 
 use super::{Contents, OpeningId};
 
 /// Beyond this many, every file counts as having failed, until a sync of everything has.
 const MAX_RECORDS: usize = 1 << 16;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
     Lost(Errno),
     /// A late write went beneath changes that its rank knew only roughly, and may lack bytes that nobody replaced.
@@ -105,5 +106,28 @@ impl Contents {
     pub fn hear_sync(&mut self, caller: &Caller) {
         self.failures.hear(None, caller);
         self.failures.has_overflowed = false;
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedFailures {
+    /// A job is its user and its process group.
+    records: Vec<(Option<Ino>, Option<[u32; 2]>, Failure)>,
+    has_overflowed: bool,
+}
+
+impl Failures {
+    pub fn save(&self) -> SavedFailures {
+        let Failures { records, has_overflowed } = self;
+        let numbers = |job: Job| [job.uid, job.process_group];
+        let records = records.iter().map(|(&(file, job), &failure)| (file, job.map(numbers), failure));
+        SavedFailures { records: records.collect(), has_overflowed: *has_overflowed }
+    }
+
+    pub fn resume(SavedFailures { records, has_overflowed }: SavedFailures) -> Failures {
+        let job_of = |[uid, process_group]: [u32; 2]| Job { uid, process_group };
+        let records = records.into_iter().map(|(file, job, failure)| ((file, job.map(job_of)), failure));
+        Failures { records: records.collect(), has_overflowed }
     }
 }

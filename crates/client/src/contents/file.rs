@@ -6,6 +6,7 @@ use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Instant, Timestamp,
     ops::{Seen, Times},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     OpId, OpeningId, SizeFor,
@@ -262,8 +263,11 @@ impl File {
 }
 
 /// What a descriptor and all its copies stand for.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Opening {
     pub file: Handle,
+    #[serde(with = "crate::saving::whole_caller")]
     pub caller: Caller,
     /// The file was there after it had been opened, so only an eviction can have let it be purged.
     pub is_confirmed: bool,
@@ -282,7 +286,34 @@ pub struct Opening {
     pub has_begun: bool,
     /// Where the last of its appends that have been committed ends.
     pub appended_to: Option<u64>,
+    #[serde(skip)]
     pub read_ahead: super::reads::ReadAhead,
+}
+
+/// What outlasts a file's writes. The rest is at rest, or only saves time.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedFile {
+    handle: Handle,
+    lacks_stores: bool,
+    has_outlasted_an_eviction: bool,
+    seen: Seen,
+    alone_since: u64,
+    kept_length: u64,
+}
+
+impl File {
+    pub fn save(&self) -> SavedFile {
+        let &File { handle, lacks_stores, has_outlasted_an_eviction, seen, alone_since, kept_length, .. } =
+            self;
+        SavedFile { handle, lacks_stores, has_outlasted_an_eviction, seen, alone_since, kept_length }
+    }
+
+    pub fn resume(&mut self, saved: SavedFile) {
+        (self.handle, self.seen, self.alone_since) = (saved.handle, saved.seen, saved.alone_since);
+        (self.lacks_stores, self.kept_length) = (saved.lacks_stores, saved.kept_length);
+        self.has_outlasted_an_eviction = saved.has_outlasted_an_eviction;
+    }
 }
 
 #[test]

@@ -58,6 +58,16 @@ impl Default for Logs {
 }
 
 impl Logs {
+    /// A successor takes the leases anew.
+    pub fn save(&self) -> Vec<(Ino, u64)> {
+        let Logs { own_versions, doubts: _ } = self;
+        own_versions.all()
+    }
+
+    pub fn resume(&mut self, saved: Vec<(Ino, u64)>) {
+        saved.into_iter().for_each(|(ino, version)| self.own_versions.insert(ino, version));
+    }
+
     pub fn note_open(&mut self, ino: Ino) {
         self.own_versions.hold(ino);
     }

@@ -15,6 +15,7 @@
 //! | `stalls` | a mapping's stores that cannot be held any more |
 //! | `stop` | which open files an eviction has taken, and what becomes of all that when the client stops |
 //! | `failures` | which files lack accepted writes for a reason of their own, and who has yet to hear of that |
+//! | `succession` | what another process needs to go on with the open files, once all is committed |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `neighbours` | reading ahead from one file of a directory to the next |
@@ -43,6 +44,7 @@ mod settings;
 mod shares;
 mod stalls;
 mod stop;
+mod succession;
 mod transfer;
 mod uploads;
 
@@ -69,6 +71,7 @@ pub use self::{
     op::*,
     parts::Parts,
     settings::Settings,
+    succession::{SavedContents, SavedOpening},
     transfer::{Transfer, Transferred},
 };
 use crate::machine::{ClientMachine, Ending, Notice};

@@ -211,3 +211,22 @@ impl Reservations {
 fn no_user() -> Caller {
     Caller::with_unknown_groups(u32::MAX, u32::MAX)
 }
+
+impl Reservations {
+    /// The ids that nobody has taken. They count against their sessions for as long as those last.
+    pub fn save(&self) -> Vec<(SessionId, Vec<BlockName>)> {
+        self.by_rank
+            .values()
+            .filter_map(|it| Some((it.session?, it.free.iter().copied().collect())))
+            .collect()
+    }
+
+    pub fn resume(&mut self, saved: Vec<(SessionId, Vec<BlockName>)>) {
+        for (session, free) in saved {
+            self.by_rank.insert(
+                session.rank,
+                Supply { session: Some(session), free: free.into(), ..Supply::default() },
+            );
+        }
+    }
+}

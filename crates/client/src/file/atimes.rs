@@ -62,7 +62,7 @@ struct Notes {
     /// They may have changed nothing, or nothing that the cache shows.
     answered: FxHashMap<Ino, Noted>,
     /// The last read of each file that has got no note, though the cache could not show that it needs none.
-    in_doubt: FxHashMap<Ino, (Timestamp, Held)>,
+    in_doubt: FxHashMap<Ino, (Timestamp, Handle, Held)>,
 }
 
 #[derive(Clone, Copy)]
@@ -172,10 +172,10 @@ impl Files {
 
     /// Has the file's times looked up `after` a while, and the read noted if it is due.
     fn doubt(&self, notes: &mut Notes, node: Handle, at: Timestamp, after: Duration) {
-        if let Some((last, _)) = notes.in_doubt.get_mut(&node.ino) {
+        if let Some((last, ..)) = notes.in_doubt.get_mut(&node.ino) {
             *last = at.max(*last);
         } else if notes.in_doubt.len() < MAX_KEPT && self.0.client.snapshot().is_none() {
-            notes.in_doubt.insert(node.ino, (at, self.0.client.hold_for_note(node.ino)));
+            notes.in_doubt.insert(node.ino, (at, node, self.0.client.hold_for_note(node.ino)));
             self.runtime().spawn(settle_doubt(Arc::downgrade(&self.0), node, after));
         }
     }
@@ -254,7 +254,21 @@ impl Files {
         notes.in_doubt.remove(&node);
     }
 
-    /// For just before the client is closed. It waits only for a moment.
+    pub(super) fn has_unsent_reads(&self) -> bool {
+        !self.0.atimes.notes.lock().unanswered.is_empty()
+    }
+
+    pub(super) fn reads_in_doubt(&self) -> Vec<(Handle, Timestamp)> {
+        self.0.atimes.notes.lock().in_doubt.values().map(|&(at, node, _)| (node, at)).collect()
+    }
+
+    pub(super) fn resume_reads(&self, in_doubt: Vec<(Handle, Timestamp)>) {
+        self.runtime();
+        let mut notes = self.0.atimes.notes.lock();
+        in_doubt.into_iter().for_each(|(node, at)| self.doubt(&mut notes, node, at, OPENER_LOOKS_WITHIN));
+    }
+
+    /// For just before the client is closed or saved. It waits only for a moment.
     pub async fn send_last_reads(&self) {
         self.0.atimes.notes.lock().unanswered.values_mut().for_each(|it| it.opener = None);
         let all_answered = async {
@@ -315,7 +329,7 @@ impl Files {
 async fn settle_doubt(shared: Weak<Shared>, node: Handle, after: Duration) {
     sleep(after).await;
     let Some(files) = shared.upgrade().map(Files) else { return };
-    let Some((at, _held)) = files.0.atimes.notes.lock().in_doubt.remove(&node.ino) else { return };
+    let Some((at, _, _held)) = files.0.atimes.notes.lock().in_doubt.remove(&node.ino) else { return };
     if let Ok(Attr { counts, .. }) = files.0.client.getattr(&Caller::root(), node).await
         && counts.ctime < at
     {

@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    hash::{BuildHasher, RandomState},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -10,8 +9,11 @@ use std::{
 };
 
 use rankfs_proto::{Caller, Entry, Errno, Handle, Kind, Name, access::READ, ops::MAX_PAGE_ENTRIES};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use super::Result;
+use crate::saving::whole_caller;
 use crate::{Client, Error, Held, PageEntry};
 
 /// An offset is a page's number and a place in it. Page 0 has the two dots.
@@ -38,7 +40,8 @@ pub struct Directory {
     pages: Vec<Page>,
     /// The numbers of those that have their entries, oldest first.
     kept: VecDeque<usize>,
-    hasher: RandomState,
+    /// A successor must find the same hashes, which the standard library's hasher does not promise.
+    key: [u8; 16],
     share: ListingShare,
     /// What this directory has added to its share.
     charged_bytes: usize,
@@ -59,6 +62,8 @@ impl ListingShare {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Page {
     after: Name,
     entries: Option<Entries>,
@@ -67,6 +72,7 @@ struct Page {
 }
 
 /// Which name had each place in a page, in little room.
+#[derive(Clone, Serialize, Deserialize)]
 enum Places {
     /// A hash of each.
     Each(Box<[u32]>),
@@ -113,7 +119,7 @@ impl Directory {
             handle,
             pages: Vec::new(),
             kept: VecDeque::new(),
-            hasher: RandomState::new(),
+            key: rand::random(),
             share: ListingShare::default(),
             charged_bytes: 0,
             _held,
@@ -196,7 +202,7 @@ impl Directory {
     }
 
     fn hash(&self, name: &Name) -> u32 {
-        self.hasher.hash_one(name) as u32
+        SipHasher13::new_with_key(&self.key).hash(name) as u32
     }
 
     fn hash_all(&self, entries: &[(u16, Name, Entry)]) -> u32 {
@@ -305,5 +311,48 @@ fn bytes_of(entries: &Entries) -> usize {
 impl Page {
     fn after(after: Name) -> Page {
         Page { after, entries: None, places: None }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedDirectory {
+    #[serde(with = "whole_caller")]
+    pub caller: Caller,
+    handle: Handle,
+    pages: Vec<Page>,
+    kept: VecDeque<usize>,
+    key: [u8; 16],
+    charged_bytes: usize,
+}
+
+impl Directory {
+    pub fn save(&self) -> SavedDirectory {
+        let &Directory {
+            ref caller,
+            handle,
+            ref pages,
+            ref kept,
+            key,
+            charged_bytes,
+            client: _,
+            share: _,
+            _held: _,
+        } = self;
+        SavedDirectory {
+            caller: caller.clone(),
+            handle,
+            pages: pages.clone(),
+            kept: kept.clone(),
+            key,
+            charged_bytes,
+        }
+    }
+
+    pub fn resume(client: &Client, saved: SavedDirectory, share: ListingShare) -> Directory {
+        let SavedDirectory { caller, handle, pages, kept, key, charged_bytes } = saved;
+        share.0.fetch_add(charged_bytes, Relaxed);
+        let (client, _held) = (client.clone(), client.hold(handle.ino));
+        Directory { client, caller, handle, pages, kept, key, share, charged_bytes, _held }
     }
 }

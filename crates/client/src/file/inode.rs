@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::AtomicBool},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use rankfs_proto::Handle;
@@ -18,6 +18,8 @@ pub struct Inode {
     pub is_being_read: AtomicBool,
     /// The next read that is seen counts for its time of access.
     pub awaits_read: AtomicBool,
+    /// Another process opened it, at some time before `opened_at`.
+    pub is_inherited: AtomicBool,
     opened_at: Instant,
     _held: Held,
 }
@@ -31,6 +33,7 @@ impl Inode {
             locks: Locks::default(),
             is_being_read: false.into(),
             awaits_read: false.into(),
+            is_inherited: false.into(),
             opened_at: Instant::now(),
             _held,
         }
@@ -50,7 +53,9 @@ impl Inode {
 impl Drop for Inode {
     fn drop(&mut self) {
         if *self.is_being_read.get_mut() {
-            self.files().note_last_close(self.handle, self.opened_at.elapsed());
+            let was_open_for =
+                if *self.is_inherited.get_mut() { Duration::MAX } else { self.opened_at.elapsed() };
+            self.files().note_last_close(self.handle, was_open_for);
         }
         let mut open = self.shared.open.lock();
         // The file may have been opened anew since the last reference went.

@@ -28,12 +28,14 @@ use rankfs_proto::{
     ops::Query,
 };
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::OwnedMutexGuard,
     time::{Instant, sleep},
 };
 
 use super::{File, Files, Result, Shared, inode::Inode};
+use crate::saving::ages;
 use crate::{Error, SessionId, lock_set::LockSet, machine::Inquiry};
 
 /// After a wait for one of a file's locks, the next goes straight to the queue for this long. A refusal would cost a journal record.
@@ -120,10 +122,61 @@ pub struct Locker {
     ended: AtomicBool,
 }
 
+static NEXT_LOCKER: AtomicU64 = AtomicU64::new(0);
+
 impl Default for Locker {
     fn default() -> Locker {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Locker { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), ended: AtomicBool::new(false) }
+        Locker::numbered(NEXT_LOCKER.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+impl Locker {
+    fn numbered(id: u64) -> Locker {
+        Locker { id, ended: AtomicBool::new(false) }
+    }
+
+    /// With the number that it had in another process.
+    pub(super) fn resumed(id: u64) -> Locker {
+        NEXT_LOCKER.fetch_max(id + 1, Ordering::Relaxed);
+        Locker::numbered(id)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedLocks {
+    held: Vec<(FileLock, u64)>,
+    #[serde(with = "ages")]
+    last_unlock: Option<std::time::Instant>,
+}
+
+impl Locks {
+    /// Each request for a lock or an unlock has a turn, even once its caller has gone.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.turn.try_lock().is_ok()
+            && self.table.lock().owners_turns.values().all(|it| it.strong_count() == 0)
+    }
+
+    pub(super) fn save(&self) -> SavedLocks {
+        let Table { held, last_unlock, asked: _, withdrawal: _, owners_turns: _, waits: _, last_wait: _ } =
+            &*self.table.lock();
+        SavedLocks { held: held.iter().collect(), last_unlock: last_unlock.map(Instant::into_std) }
+    }
+}
+
+impl Inode {
+    pub(super) fn resume_locks(&self, SavedLocks { held, last_unlock }: SavedLocks) {
+        if !held.is_empty() {
+            self.follow_drains();
+        }
+        let mut table = self.locks.table.lock();
+        (table.held, table.last_unlock) = (held.into_iter().collect(), last_unlock.map(Instant::from_std));
+    }
+
+    fn follow_drains(&self) {
+        self.shared
+            .follows_drains
+            .call_once(|| drop(tokio::spawn(follow_drains(Arc::downgrade(&self.shared)))));
     }
 }
 
@@ -163,8 +216,7 @@ impl File {
             self.unlock(job, Selection::Range(lock)).await?;
             return self.flush().await;
         }
-        let shared = &self.inode.shared;
-        shared.follows_drains.call_once(|| drop(tokio::spawn(follow_drains(Arc::downgrade(shared)))));
+        self.inode.follow_drains();
         let owners_turn = self.inode.owners_turn((lock.family, lock.owner)).await;
         if self.inode.locks.table.lock().is_downgrade(lock) {
             job.pass_on().await?;

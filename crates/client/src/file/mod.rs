@@ -11,6 +11,7 @@ mod inode;
 mod locks;
 mod opening;
 mod programs;
+mod succession;
 mod xattrs;
 
 use std::{
@@ -30,10 +31,11 @@ use rustc_hash::FxHashMap;
 
 use self::{atimes::Atimes, inode::Inode};
 pub use self::{
-    directory::{Directory, Listing, ListingShare},
+    directory::{Directory, Listing, ListingShare, SavedDirectory},
     holes::Region,
     locks::Job,
     opening::File,
+    succession::{SavedFile, SavedFiles},
     xattrs::CAPABILITIES,
 };
 use crate::{

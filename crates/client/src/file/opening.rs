@@ -18,10 +18,10 @@ pub struct File {
     pub(super) caller: Caller,
     pub(super) locker: Locker,
     pub(super) survey: Survey,
-    chase: Mutex<Chase>,
-    opening: OpeningId,
+    pub(super) chase: Mutex<Chase>,
+    pub(super) opening: OpeningId,
     /// If it is open for writing.
-    writing: Option<Held>,
+    pub(super) writing: Option<Held>,
     /// If it is a program that is being run.
     pub(super) program: Option<Run>,
 }

@@ -9,6 +9,7 @@ use rankfs_proto::{
     ops::{Answer, Change, Outcome, ProgramUse, Query},
     snapshot::SnapshotId,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Lost};
 
@@ -17,7 +18,8 @@ pub type Ticket = u64;
 
 /// One of this client's sessions. File locks and reserved blocks last as long as the session through
 /// which they were taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SessionId {
     pub rank: RankId,
     pub serial: u64,
@@ -184,9 +186,11 @@ pub enum Value {
     Done,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Step {
     pub entry: Entry,
+    #[serde(with = "crate::saving::wire")]
     pub core: Core,
 }
 

@@ -15,6 +15,7 @@ use rankfs_proto::{
     session::{Candidates, MAX_CANDIDATES, ToClient, ToRank},
 };
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::{ClientMachine, Out, env::Env, link::Link, tokens::Tokens};
 
@@ -252,5 +253,32 @@ impl ClientMachine {
         let open = files.map(|(&file, _)| (file, self.tokens.get(file))).collect();
         self.censuses.note_missed_holds();
         self.env.send(conn, ToRank::Writing { census, open });
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedUses {
+    #[serde(with = "crate::saving::wire")]
+    last_uses: [FxHashMap<Ino, Timestamp>; 2],
+    last_forgotten: Option<Timestamp>,
+}
+
+impl Censuses {
+    pub fn save(&self) -> SavedUses {
+        // A rank repeats its question on a new connection. The count of misses matters only within one call.
+        let Censuses {
+            last_uses,
+            last_forgotten,
+            referred: _,
+            unanswered: _,
+            missed_holds: _,
+            held_for_notes: _,
+        } = self;
+        SavedUses { last_uses: last_uses.clone(), last_forgotten: *last_forgotten }
+    }
+
+    pub fn resume(&mut self, SavedUses { last_uses, last_forgotten }: SavedUses) {
+        (self.last_uses, self.last_forgotten) = (last_uses, last_forgotten);
     }
 }

@@ -61,7 +61,7 @@ pub(super) struct Env {
     pub kept: KeptLocks,
     /// By now every deadline that any change has been given has passed.
     pub last_chance: Cell<Instant>,
-    serial: u64,
+    pub serial: u64,
     /// Messages that wait for company, and when they go without.
     delayed: Vec<(Conn, Message)>,
     delayed_until: Instant,

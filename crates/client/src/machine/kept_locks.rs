@@ -371,3 +371,17 @@ impl ClientMachine {
         }
     }
 }
+
+impl KeptLocks {
+    /// Has all that is kept given back at the next tick, and the marks taken off.
+    pub fn wind_down(&mut self, now: Instant) {
+        for habit in self.files.values_mut().flat_map(|file| file.owners.values_mut()) {
+            (habit.returns, habit.until, habit.marks_end) = (0, now, habit.marks_end.map(|_| now));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let KeptLocks { files, open, waiting, has_news: _ } = self;
+        files.is_empty() && open.is_empty() && waiting.is_empty()
+    }
+}

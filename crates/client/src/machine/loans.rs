@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{Handle, Ino, Instant, Name, RankId, Resource, probe::Breach, time::CACHE_LEASE};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::{
     ClientMachine, Receipt, SessionId, Step,
@@ -17,7 +18,8 @@ use super::{
 const RENEWED_FOR: Duration = Duration::from_secs(10);
 
 /// A directory's name, with its core.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Loan {
     pub dir: Handle,
     pub name: Name,

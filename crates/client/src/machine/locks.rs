@@ -21,6 +21,7 @@ use rankfs_proto::{
     ops::{Change, SetAttr, WriteKind},
     session::ToRank,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{ClientMachine, Ending, Out, SessionId, kept_locks::KeptLocks, session::Session, window::Order};
 use crate::lock_set::LockSet;
@@ -54,7 +55,8 @@ pub(super) struct Locks {
     held: BTreeMap<Ino, LockSet<Grant>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Grant {
     session: SessionId,
     /// Who opened the file that was locked.
@@ -291,5 +293,26 @@ fn alters_contents(change: &Change) -> bool {
     match change {
         Change::Write { write, .. } => !matches!(write.kind, WriteKind::Compact { .. }),
         _ => matches!(change, Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. }),
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedLocks {
+    evicted_at: Instant,
+    held: Vec<(Ino, Vec<(FileLock, Grant)>)>,
+}
+
+impl Locks {
+    pub fn save(&self) -> SavedLocks {
+        // Ranks ask and call again.
+        let Locks { news: _, calls: _, evicted_at, held } = self;
+        let held = held.iter().map(|(&file, locks)| (file, locks.iter().collect())).collect();
+        SavedLocks { evicted_at: *evicted_at, held }
+    }
+
+    pub fn resume(&mut self, SavedLocks { evicted_at, held }: SavedLocks) {
+        self.evicted_at = evicted_at;
+        self.held = held.into_iter().map(|(file, locks)| (file, locks.into_iter().collect())).collect();
     }
 }

@@ -11,6 +11,7 @@ use rankfs_proto::{
     mark,
     time::DRIFT_PERCENT,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{env::Env, monitors::Monitors};
 
@@ -19,6 +20,8 @@ const ASK_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// One session's silence, as its rank may have counted it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Silence {
     /// A holder with a lease has heard something that was sent at this time.
     confirmed_at: Instant,

@@ -20,6 +20,7 @@
 //! | `changes`, `syncs`, `sync_habit` | changes, from routing to safety |
 //! | `deadlines` | bounds how long after its caller's death a change can be made |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
+//! | `succession` | lets another process go on as this client |
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
@@ -66,6 +67,7 @@ mod shares;
 mod slow_calls;
 mod spares;
 mod stop;
+mod succession;
 mod sync_habit;
 mod syncs;
 mod tokens;
@@ -123,7 +125,7 @@ use self::{
     usage::Tallies,
     window::Order,
 };
-pub use self::{censuses::Question, pages::PageNews, stop::Loss};
+pub use self::{censuses::Question, pages::PageNews, stop::Loss, succession::SavedMachine};
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;

@@ -24,6 +24,7 @@ use rankfs_proto::{
     probe::Breach,
     session::{MAX_RESOURCES, RangeRecall, RecallNo, ToRank},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{ClientMachine, Out, Ticket, Value, env::Env, link::Link, tokens::Tokens};
 use crate::Result;
@@ -46,7 +47,7 @@ pub enum PageNews {
     Lost(Ino),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
     Held,
     /// It covers the pages that the owner has, but for the ranges that have been recalled.
@@ -414,5 +415,49 @@ impl ClientMachine {
         if let Some(session) = self.sessions.get(&rank) {
             session.link.send(message, &mut self.env);
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedLeases {
+    leases: BTreeMap<Ino, (RankId, State)>,
+    own_versions: BTreeMap<Ino, u64>,
+    storing: BTreeSet<Ino>,
+}
+
+impl PageLeases {
+    pub fn is_at_rest(&self) -> bool {
+        self.asked_for.is_empty()
+            && self.ranges.is_empty()
+            && self.size_recalls.is_empty()
+            && self.news.is_empty()
+    }
+
+    pub fn save(&self) -> SavedLeases {
+        // These are empty at rest, or last only for one connection or one grant.
+        let PageLeases {
+            leases,
+            own_versions,
+            storing,
+            asked_for: _,
+            ranges: _,
+            size_recalls: _,
+            news: _,
+            unbroken: _,
+            passed: _,
+            owed: _,
+        } = self;
+        SavedLeases { leases: leases.clone(), own_versions: own_versions.clone(), storing: storing.clone() }
+    }
+
+    /// The other leases come into doubt as their sessions connect.
+    pub fn resume(&mut self, SavedLeases { leases, own_versions, storing }: SavedLeases) {
+        self.news.extend(leases.iter().filter_map(|(&file, (_, state))| match state {
+            State::Doubted => Some(PageNews::Doubted(file)),
+            State::Recalled => Some(PageNews::Recalled(file)),
+            State::Held | State::Partial | State::OnlySize => None,
+        }));
+        (self.leases, self.own_versions, self.storing) = (leases, own_versions, storing);
     }
 }

@@ -24,6 +24,7 @@ use rankfs_proto::{
     session::{RequestId, ToRank},
     time::CACHE_LEASE,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{Call, ClientMachine, Read, SessionId, TICK, Ticket, Value, endings::Life, window::Order};
 use crate::{Error, Result};
@@ -53,6 +54,8 @@ pub(super) struct Programs {
     to_review: BTreeSet<Key>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Lock {
     file: Handle,
     /// The one through which the rank has it.
@@ -61,12 +64,15 @@ struct Lock {
     idle_since: Option<u64>,
     /// The file's, when the lock was last known to stand.
     version: u64,
+    #[serde(skip)]
     request: Option<Request>,
     /// The starts or openings that wait for it.
+    #[serde(skip)]
     calls: Vec<(Ticket, Patience)>,
     /// A program has been started under it, and has not ended.
     is_running: bool,
     /// Changes of the file wait for it, since the rank has refused one beside a runner's lock.
+    #[serde(skip)]
     barred_changes: Option<Patience>,
     /// It is in somebody's way, or one too many, and goes as soon as its use has ended.
     is_wanted: bool,
@@ -81,7 +87,7 @@ struct Lock {
 
 /// For how long a caller has met a rival that is known to be using the file. A mount hears of a program's end, or of a `close`,
 /// only after the parent does, so such a rival gets some time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Patience(Duration);
 
 impl Patience {
@@ -431,5 +437,26 @@ impl ClientMachine {
         }
         self.env.programs.locks.insert(key, lock);
         self.env.programs.review_soon(key);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedPrograms(BTreeMap<Key, Lock>);
+
+impl Programs {
+    pub fn is_at_rest(&self) -> bool {
+        let is_at_rest =
+            |it: &Lock| it.request.is_none() && it.calls.is_empty() && it.barred_changes.is_none();
+        self.answers.is_empty() && self.locks.values().all(is_at_rest)
+    }
+
+    pub fn save(&self) -> SavedPrograms {
+        // Each run is counted again as its file is resumed, and every lock is reviewed at the first tick.
+        let Programs { locks, runs: _, requests: _, answers: _, to_review: _ } = self;
+        SavedPrograms(locks.clone())
+    }
+
+    pub fn resume(&mut self, SavedPrograms(locks): SavedPrograms) {
+        self.locks = locks;
     }
 }

@@ -41,6 +41,12 @@ impl<V: Copy> Recent<V> {
         self.held.entry(ino).and_modify(|held| *held = None);
     }
 
+    /// In the order in which they are to be inserted again.
+    pub fn all(&self) -> Vec<(Ino, V)> {
+        let held = self.held.iter().filter_map(|(ino, value)| Some((ino, value.as_ref()?)));
+        self.older.iter().chain(&self.newer).chain(held).map(|(&ino, &value)| (ino, value)).collect()
+    }
+
     pub fn hold(&mut self, ino: Ino) {
         self.held.insert(ino, self.get(ino));
     }

@@ -66,6 +66,10 @@ impl Routes {
         self.moved.let_go(ino);
     }
 
+    pub fn moves(&self) -> Vec<(Ino, RankId)> {
+        self.moved.all()
+    }
+
     pub fn is_diverted(&self, handle: Handle) -> bool {
         self.rank_of(handle) != self.map.resolve(handle.rank)
     }

@@ -8,11 +8,12 @@ use rankfs_proto::{
     session::{ToClient, stretch_of},
 };
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 /// A prime. Stretches that leave the same remainder count as one, which bounds the set.
 const MOST_STRETCHES: u64 = 4_194_301;
 
-#[derive(Default)]
+#[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Seen(FxHashSet<u32>);
 
 fn key(stretch: Ino) -> u32 {

@@ -68,6 +68,10 @@ impl Tokens {
         }
     }
 
+    pub fn all(&self) -> Vec<OpenToken> {
+        self.recent.all().into_iter().map(|(_, token)| token).collect()
+    }
+
     pub fn get(&self, file: Ino) -> Option<OpenToken> {
         self.recent.get(file)
     }

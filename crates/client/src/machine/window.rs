@@ -218,6 +218,15 @@ impl Default for Window {
 }
 
 impl Window {
+    /// For a session all of whose changes before this one are safe.
+    pub fn starting_at(id: RequestId) -> Window {
+        Window { next_id: id, safe_end: id, ..Window::default() }
+    }
+
+    pub fn next_id(&self) -> RequestId {
+        self.next_id
+    }
+
     pub fn acked(&self) -> Acked {
         Acked { below: self.safe_end, except: self.sent.range(..self.safe_end).map(|(&id, _)| id).collect() }
     }

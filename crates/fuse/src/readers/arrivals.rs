@@ -30,7 +30,7 @@ impl Readers {
     }
 
     /// Of those that have been read by now.
-    pub(crate) fn requests_in_hand(&self) -> Arrivals<'_> {
+    pub fn requests_in_hand(&self) -> Arrivals<'_> {
         Arrivals { readers: self, read_by: None, looks_left: LOOKS, working: Vec::new() }
     }
 }

@@ -89,10 +89,11 @@ impl Answer<Unlinked> for ReplyEmpty {
 }
 
 impl Answer<Locked> for ReplyEmpty {
-    fn answer(self, _: &Shared, locked: Locked) {
+    fn answer(self, mount: &Shared, locked: Locked) {
         match locked {
             Locked::Yes => self.ok(),
             Locked::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
+            Locked::PutAside(request) => mount.gate().put_back(request, self),
             Locked::Deadlock => self.error(rankfs_fuse::Errno::EDEADLK),
         }
     }

@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use rankfs_fuse::{Readers, leave_core};
 
+use crate::succession::Chore;
+
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
-/// Runs work that may block on a thread that serves no requests.
+/// Runs work that may block on a thread that serves no requests. It is a [`Chore`].
 #[allow(clippy::disallowed_methods, reason = "this is the replacement")]
 pub fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> tokio::task::JoinHandle<T> {
     leave_core();
-    tokio::task::spawn_blocking(work)
+    let chore = Chore::begin();
+    tokio::task::spawn_blocking(move || (work(), drop(chore)).0)
 }
 
 /// Afterwards the operation of each request that was queued before the call has been polled.

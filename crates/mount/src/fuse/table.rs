@@ -8,20 +8,45 @@ use std::{
 };
 
 use rustix::fs::{major, minor};
+use serde::{Deserialize, Serialize};
 
 use crate::callers::mount_points::unescape;
 
 const TABLE: &str = "/proc/thread-self/mountinfo";
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Mounted {
+    #[serde(with = "any_path")]
     pub source: PathBuf,
+    #[serde(with = "any_path")]
     pub path: PathBuf,
     /// Its device's numbers, which no other file system has for as long as this one is in use.
     device: Vec<u8>,
     /// What it shows of the mount: `/`, unless it is a bind of a part.
+    #[serde(with = "any_path")]
     pub(crate) root: PathBuf,
     pub(crate) is_writable: bool,
+    /// The user who has mounted it.
+    pub(crate) owner: u32,
+}
+
+/// By itself, serde takes only paths in UTF-8.
+mod any_path {
+    use std::{
+        ffi::OsString,
+        path::{Path, PathBuf},
+    };
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
+        path.as_os_str().serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<PathBuf, D::Error> {
+        OsString::deserialize(from).map(PathBuf::from)
+    }
 }
 
 impl Mounted {
@@ -101,6 +126,10 @@ pub fn unmount(path: &Path) -> io::Result<()> {
     }
 }
 
+fn owner_in(options: &[u8]) -> Option<u32> {
+    str::from_utf8(options).ok()?.split(',').find_map(|it| it.strip_prefix("user_id="))?.parse().ok()
+}
+
 fn parse(table: &[u8]) -> Vec<Mounted> {
     let line = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
         [
@@ -121,6 +150,7 @@ fn parse(table: &[u8]) -> Vec<Mounted> {
             device: device.to_vec(),
             root: unescape(root),
             is_writable: own_options.starts_with(b"rw") && options.starts_with(b"rw"),
+            owner: owner_in(options).unwrap_or(0),
         }),
         _ => None,
     };
@@ -130,13 +160,14 @@ fn parse(table: &[u8]) -> Vec<Mounted> {
 #[test]
 fn finds_rankfs_among_other_mounts() {
     let table = b"22 1 0:5 / /proc rw - proc proc rw\n\
-        41 1 0:52 / /mnt/my\\040data rw shared:7 - fuse.rankfs /etc/rankfs rw,user_id=0\n";
+        41 1 0:52 / /mnt/my\\040data rw shared:7 - fuse.rankfs /etc/rankfs rw,user_id=7\n";
     let ours = Mounted {
         source: "/etc/rankfs".into(),
         path: "/mnt/my data".into(),
         device: "0:52".into(),
         root: "/".into(),
         is_writable: true,
+        owner: 7,
     };
     assert_eq!(parse(table), [ours]);
 }

@@ -64,6 +64,7 @@ use tokio::sync::oneshot;
 
 use self::eviction::Eviction;
 pub(crate) use self::watchdog::abort_switch;
+use crate::succession::Chore;
 use crate::{
     callers::{self, links},
     fuse::{
@@ -108,7 +109,7 @@ pub(crate) struct Helper {
     /// The numbers of the mount's device, by which the helper finds it once it has been moved.
     device: OnceLock<String>,
     uid: u32,
-    secret: i64,
+    pub secret: i64,
     directory_name: String,
     /// It is started when it is first needed, and again if it has died.
     running: Mutex<Option<Running>>,
@@ -126,7 +127,7 @@ struct Running {
 }
 
 /// By serial number. None once the helper has ended.
-type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<String>>>>;
+type Unanswered = Mutex<Option<FxHashMap<u64, (oneshot::Sender<String>, Chore)>>>;
 
 /// What the helper is looking up.
 pub enum HelperLookup {
@@ -231,8 +232,11 @@ impl Kernel {
 }
 
 impl Helper {
-    pub fn new(mount_point: PathBuf) -> Helper {
-        let secret = rand::random_range(1 << 61..1 << 62);
+    pub fn new_secret() -> i64 {
+        rand::random_range(1 << 61..1 << 62)
+    }
+
+    pub fn new(mount_point: PathBuf, secret: i64) -> Helper {
         let (uid, directory_name) = (rustix::process::geteuid().as_raw(), directory_name(secret));
         Helper {
             mount_point,
@@ -390,7 +394,11 @@ impl Running {
         resume(self.pid, &self.unanswered);
         let (sender, answer) = oneshot::channel();
         self.next_serial += 1;
-        self.unanswered.lock().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.insert(self.next_serial, sender);
+        self.unanswered
+            .lock()
+            .as_mut()
+            .ok_or(io::ErrorKind::BrokenPipe)?
+            .insert(self.next_serial, (sender, Chore::begin()));
         self.requests.write_all(format!("{} {errand} {name}\n", self.next_serial).as_bytes())?;
         Ok(answer)
     }
@@ -405,7 +413,8 @@ fn deliver_answers(mut child: Child, unanswered: &Unanswered) {
     for line in BufReader::new(child.stdout.take().expect("it is piped")).lines().map_while(Result::ok) {
         if let Some((serial, outcome)) = line.split_once(' ')
             && let Ok(serial) = serial.parse()
-            && let Some(sender) = unanswered.lock().as_mut().and_then(|senders| senders.remove(&serial))
+            && let Some((sender, _chore)) =
+                unanswered.lock().as_mut().and_then(|senders| senders.remove(&serial))
         {
             _ = sender.send(outcome.to_owned());
         }

@@ -14,19 +14,14 @@ use std::{
         unix::fs::FileExt,
     },
     ptr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::{
-    fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create},
-    mm::{MapFlags, ProtFlags, mmap},
-};
+use rustix::fs::{FallocateFlags, fallocate};
 
-/// It grows by this much, which is a whole number of pages on every machine.
-const PART_BYTES: usize = 64 << 10;
-type Part = [AtomicU64; PART_BYTES / size_of::<u64>()];
+use super::shared_memory::{PART_BYTES, Part, create, map};
 
 #[repr(C)]
 pub struct Header {
@@ -35,6 +30,8 @@ pub struct Header {
     life: UnsafeCell<libc::pthread_mutex_t>,
     /// Until when a rank may still make one of the mount's changes, by [the client's clock](rankfs_net::clock::instant).
     pub last_chance: AtomicU64,
+    /// The id of the mount's process.
+    pub(super) process: AtomicU32,
 }
 
 // SAFETY: the mutex is used only through the C library.
@@ -56,9 +53,9 @@ struct Slots {
 #[allow(unsafe_code, reason = "shared memory")]
 impl Ledger {
     pub(super) fn new() -> io::Result<Ledger> {
-        let memory = File::from(memfd_create("rankfs-ledger", MemfdFlags::CLOEXEC)?);
-        fallocate(&memory, FallocateFlags::empty(), 0, PART_BYTES as u64)?;
-        Ledger::open(memory.into())
+        let ledger = Ledger::open(create("rankfs-ledger")?.into())?;
+        ledger.header.process.store(std::process::id(), Relaxed);
+        Ok(ledger)
     }
 
     pub(super) fn open(memory: OwnedFd) -> io::Result<Ledger> {
@@ -134,16 +131,6 @@ impl AsFd for Ledger {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.memory.as_fd()
     }
-}
-
-#[allow(unsafe_code, reason = "shared memory")]
-fn map(memory: &File, offset: u64) -> io::Result<&'static Part> {
-    if memory.metadata()?.len() < offset + PART_BYTES as u64 {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    let access = ProtFlags::READ | ProtFlags::WRITE;
-    // SAFETY: the mapping is new, lies within the file, and is never removed. Any bits are valid atomics.
-    unsafe { Ok(&*mmap(ptr::null_mut(), PART_BYTES, access, MapFlags::SHARED, memory, offset)?.cast()) }
 }
 
 #[test]

@@ -14,6 +14,7 @@
 
 mod ledger;
 mod process;
+pub mod shared_memory;
 mod sweepers;
 
 use std::{
@@ -41,12 +42,13 @@ pub use self::{
     ledger::Ledger,
     process::{LONGEST_LIFE, run_keeper},
 };
+use crate::succession::Baton;
 use crate::{fuse::table::Mounted, helper::abort_switch};
 
 /// The program that mounts must answer `PROGRAM mount-keeper` by calling [`run_keeper`].
 pub const KEEPER_COMMAND: &str = "mount-keeper";
 const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
-const MOST_FILES: usize = 6;
+const MOST_FILES: usize = 7;
 
 pub struct Keeper {
     pub ledger: Arc<Ledger>,
@@ -67,6 +69,7 @@ struct Charge {
     mounts_opening: OwnedFd,
     /// Another opening of the same connection, which keeps that alive.
     own_opening: OwnedFd,
+    baton: OwnedFd,
     abort_switch: Option<OwnedFd>,
     /// If the keeper is the last in its mount namespace, the kernel would end that first, and wait for it to answer the unmount.
     namespace: OwnedFd,
@@ -94,10 +97,17 @@ impl Keeper {
     }
 
     /// Call it before the first request is served. All requests must be read from this one opening of `/dev/fuse`.
-    pub fn hold(&self, opening: BorrowedFd, mount: &Mounted, tripwire: Option<BorrowedFd>) -> io::Result<()> {
+    pub fn hold(
+        &self,
+        opening: BorrowedFd,
+        mount: &Mounted,
+        baton: &Baton,
+        tripwire: Option<BorrowedFd>,
+    ) -> io::Result<()> {
         let charge = Charge {
             mounts_opening: opening.try_clone_to_owned()?,
             own_opening: open_again(opening)?,
+            baton: baton.as_fd().try_clone_to_owned()?,
             abort_switch: abort_switch(&mount.device()).map(OwnedFd::from),
             namespace: File::open("/proc/self/ns/mnt")?.into(),
             tripwire: tripwire.map(|kept| kept.try_clone_to_owned()).transpose()?,
@@ -160,6 +170,7 @@ impl Link {
             ledger.as_fd(),
             charge.mounts_opening.as_fd(),
             charge.own_opening.as_fd(),
+            charge.baton.as_fd(),
         ];
         files.extend(charge.abort_switch.iter().chain(&charge.tripwire).map(AsFd::as_fd));
         let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(MOST_FILES))];

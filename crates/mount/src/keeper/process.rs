@@ -35,6 +35,7 @@ use super::{
     sweepers::{Source, Sweepers},
 };
 use crate::callers::MAX_TRANSFER_BYTES;
+use crate::succession::Baton;
 
 /// Longer than any deadline that a client gives a change.
 const LONGEST_HOLD: Duration = Duration::from_secs(34);
@@ -56,13 +57,18 @@ pub fn run_keeper() -> io::Result<()> {
     _ = rustix::thread::set_name(c"rankfs-keeper");
     write(io::stdin(), &[0])?;
 
-    let Some(Charge { ledger, mounts_opening, own_opening, abort_switch, tripwire, block_device }) =
+    let Some(Charge { ledger, mounts_opening, own_opening, baton, abort_switch, tripwire, block_device }) =
         receive()?
     else {
         return Ok(());
     };
     let (ledger, own_number) = (Ledger::open(ledger)?, own_opening.as_raw_fd());
+    let baton = Baton::open(baton)?;
     ledger.await_death();
+    // Otherwise it has been replaced, or had yet to take over.
+    if !baton.ends_with(ledger.header.process.load(SeqCst)) {
+        return Ok(());
+    }
     let (mut server, died_at) = (Server::new(own_opening)?, clock::instant());
 
     server.serve_until(died_at + LONGEST_EXIT, |_| has_mount_exited());
@@ -89,6 +95,7 @@ struct Charge {
     ledger: OwnedFd,
     mounts_opening: OwnedFd,
     own_opening: OwnedFd,
+    baton: OwnedFd,
     abort_switch: Option<OwnedFd>,
     tripwire: Option<OwnedFd>,
     block_device: Option<PathBuf>,
@@ -111,6 +118,7 @@ fn receive() -> io::Result<Option<Charge>> {
         ledger: next()?,
         mounts_opening: next()?,
         own_opening: next()?,
+        baton: next()?,
         abort_switch: (has_switch == 1).then(&mut next).transpose()?,
         tripwire: next().ok(),
         block_device: (!path.is_empty()).then(|| OsStr::from_bytes(path).into()),

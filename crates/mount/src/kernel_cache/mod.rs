@@ -27,7 +27,6 @@ pub mod pages;
 pub mod release;
 
 use std::{
-    path::PathBuf,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -36,6 +35,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::Client;
 use rankfs_fuse::{INodeNo, InitFlags, Notifier, Readers};
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
@@ -48,6 +48,7 @@ pub use self::{
     },
     pages::{
         DROPS_WAIT_FOR_WRITE_BACKS, FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement,
+        SpillFile,
         programs::{PrivilegedProgram, Privileges},
     },
 };
@@ -63,6 +64,7 @@ use self::{
 };
 use crate::helper::Helper;
 pub use crate::helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper};
+use crate::succession::Parts;
 
 pub struct Kernel {
     pub epoch: Epoch,
@@ -130,7 +132,12 @@ impl Found {
 }
 
 impl Kernel {
-    pub fn new(root: Handle, mount_point: PathBuf) -> Kernel {
+    #[cfg(test)]
+    pub fn new(root: Handle, mount_point: std::path::PathBuf) -> Kernel {
+        Kernel::with(root, Helper::new(mount_point, Helper::new_secret()), SpillFile::open())
+    }
+
+    pub fn with(root: Handle, helper: Helper, spill: SpillFile) -> Kernel {
         let inodes = Inodes::new(root);
         Kernel {
             epoch: inodes.epoch.clone(),
@@ -146,13 +153,45 @@ impl Kernel {
             moving: ToldStale::default(),
             obstacles: Obstacles::default(),
             working_directories: Arc::default(),
-            helper: Helper::new(mount_point),
-            originals: Originals::new(),
+            helper,
+            originals: Originals::new(spill),
             notifier: OnceLock::new(),
             readers: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
             is_read_only: AtomicBool::new(false),
         }
+    }
+
+    pub fn spill_file(&self) -> &SpillFile {
+        &self.originals.spill
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.originals.is_at_rest()
+    }
+
+    pub fn pass(&self, parts: &mut Parts, client: &Client) {
+        #[rustfmt::skip]
+        let Kernel {
+            inodes, file_entries, originals, last_lookups, stand_ins, departures, last_occupants, told_stale, told_to_walk, moving,
+            obstacles, maps_direct_files, is_read_only,
+            // The successor has its own.
+            epoch: _, helper: _, notifier: _, readers: _,
+            // These only save it time.
+            waited_in_vain_at: _, working_directories: _,
+        } = self;
+        inodes.pass(parts, [("originals", originals.as_table()), ("file entries", file_entries.table())]);
+        last_lookups.pass(parts);
+        stand_ins.pass(parts);
+        obstacles.pass(parts, client);
+        parts.aged_table("departures", &departures.0);
+        parts.aged_table("last occupants", &last_occupants.0);
+        told_stale.pass("told stale", parts);
+        told_to_walk.pass("told to walk", parts);
+        moving.pass("moving", parts);
+        parts.flag("maps direct files", maps_direct_files);
+        parts.flag("is read-only", is_read_only);
+        names::moves::pass_alias_key(parts);
     }
 
     /// Must be called before the first request is served.

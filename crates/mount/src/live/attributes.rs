@@ -187,8 +187,11 @@ impl Call {
         if (id, &*name) == (INodeNo::ROOT, COUNTERS) {
             let group_reads = self.mount.recent_groups.reads();
             let requests = self.mount.client.stats().requests_sent;
-            let (trips, followed) =
-                self.mount.readers.get().map_or((0, 0), |it| (it.requests(), it.local_requests()));
+            let (trips, followed) = self
+                .mount
+                .intake
+                .get()
+                .map_or((0, 0), |it| (it.readers.requests(), it.readers.local_requests()));
             let counters =
                 format!("trips={trips} requests={requests} followed={followed} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });

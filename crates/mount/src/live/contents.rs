@@ -3,10 +3,13 @@
 use std::{ops::Range, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
+use rankfs_client::file::SavedFile;
 use rankfs_client::file::{Access, File};
 use rankfs_fuse::{FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, WriteFlags};
 use rankfs_proto::{Errno, Handle, Name, ops::NewNode};
+use serde::{Deserialize, Serialize};
 
+use super::locks::handover::SavedLocking;
 use super::{locks::handover::Locking, writes::Writes};
 use crate::{
     callers::{self, SystemCall},
@@ -72,7 +75,7 @@ pub struct OpenFile {
 impl OpenFile {
     fn new(call: &Call, file: File, flags: i32) -> OpenFile {
         let kernel = &call.mount.kernel;
-        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        let access = access_of(flags);
         OpenFile {
             id: kernel.id(file.handle().ino),
             file,
@@ -134,6 +137,82 @@ impl OpenFile {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedOpenFile {
+    file: SavedFile,
+    id: INodeNo,
+    flags: i32,
+    is_direct: bool,
+    failure: Option<Errno>,
+    has_descriptor: bool,
+    program: Option<Arc<PrivilegedProgram>>,
+    is_sealed: bool,
+    locking: SavedLocking,
+}
+
+impl OpenFile {
+    pub(super) fn is_within_an_append(&self) -> bool {
+        self.writes.try_lock().ok().is_none_or(|writes| writes.is_within_an_append())
+    }
+
+    pub(super) fn save(&self) -> SavedOpenFile {
+        let &OpenFile {
+            ref file,
+            id,
+            flags,
+            ref pages,
+            ref writes,
+            has_descriptor,
+            ref program,
+            is_sealed,
+            ref locking,
+            access: _,
+            syncs: _,
+        } = self;
+        let failure = writes.try_lock().expect("it is at rest").failure();
+        let (file, is_direct, program, locking) =
+            (file.save(), pages.is_direct, program.clone(), locking.save());
+        SavedOpenFile { file, id, flags, is_direct, failure, has_descriptor, program, is_sealed, locking }
+    }
+
+    pub(super) fn resume(mount: &Shared, saved: SavedOpenFile) -> OpenFile {
+        let SavedOpenFile {
+            file,
+            id,
+            flags,
+            is_direct,
+            failure,
+            has_descriptor,
+            program,
+            is_sealed,
+            locking,
+        } = saved;
+        program.iter().for_each(|program| mount.kernel.resume_program(id, program));
+        OpenFile {
+            file: mount.files.resume_file(file),
+            id,
+            flags,
+            access: access_of(flags),
+            pages: if is_sealed {
+                Opening::unwatched()
+            } else {
+                mount.page_cache.of(id).resume_opening(flags, is_direct)
+            },
+            writes: Writes::after(failure).into(),
+            syncs: flags & libc::O_DSYNC != 0,
+            has_descriptor,
+            program,
+            is_sealed,
+            locking: Locking::resume(locking),
+        }
+    }
+}
+
+fn access_of(flags: i32) -> Access {
+    Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) }
+}
+
 impl Call {
     pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
@@ -175,7 +254,7 @@ impl Call {
 
     /// The kernel leaves `O_TRUNC` out of the flags, and truncates the file afterwards.
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
-        let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        let access = access_of(flags);
         self.check_lost_binds(id, access.write || access.truncate).await?;
         if let Some(node) = self.mount.kernel.sealed(id) {
             let file = self.open_sealed(&node, access)?;

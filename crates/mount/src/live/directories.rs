@@ -3,11 +3,16 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rankfs_client::file::SavedDirectory;
 use rankfs_client::file::{Directory, Listing, ListingShare};
 use rankfs_fuse::{FileHandle, INodeNo};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
+use super::locks::directory_locks::SavedWatched;
 use super::locks::directory_locks::Watched;
+use crate::serve::Shared;
+use crate::succession::Parts;
 use crate::{
     sealed::NO_OPENING,
     serve::{Call, Result},
@@ -30,6 +35,31 @@ impl ListingShares {
             shares.retain(|_, share| share.is_in_use());
         }
         shares.entry(uid).or_default().clone()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SavedOpenDirectory {
+    directory: SavedDirectory,
+    watched: Option<SavedWatched>,
+    moves_atime: bool,
+}
+
+impl Shared {
+    pub fn pass_open_directories(&self, parts: &mut Parts) {
+        let save = |OpenDirectory { directory, watched, moves_atime }: &OpenDirectory| SavedOpenDirectory {
+            directory: directory.try_lock().expect("only a request locks it").save(),
+            watched: watched.lock().as_deref().map(Watched::save),
+            moves_atime: *moves_atime,
+        };
+        let resume = |_, SavedOpenDirectory { directory, watched, moves_atime }| {
+            let share = self.listing_shares.of(directory.caller.uid);
+            let directory = Directory::resume(&self.client, directory, share).into();
+            let watched = watched.map(|it| self.directory_locks.watch(it)).into();
+            Arc::new(OpenDirectory { directory, watched, moves_atime })
+        };
+        self.open_directories.pass("open directories", parts, save, resume);
     }
 }
 

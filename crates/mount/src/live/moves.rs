@@ -24,6 +24,7 @@ use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, seal::Seal};
 use tokio::time::{sleep, timeout};
 
+use crate::succession::Chore;
 use crate::{
     callers::{self, Stack, mount_points::Point},
     fuse::{
@@ -152,7 +153,7 @@ impl Call {
             if !may_walk || call.mount.kernel.is_the_helper(call.pid) {
                 return None;
             }
-            let is_followed = tokio::spawn(call.mount.clone().follow(id, position.clone())).await.ok()?;
+            let is_followed = Chore::spawn(call.mount.clone().follow(id, position.clone())).await.ok()?;
             let goes_astray = !is_followed
                 && level < callers::levels_climbed(call.pid).await
                 && call.would_reach_old_parent(id, position.parent).await;
@@ -167,7 +168,7 @@ impl Call {
             Err(_) => {
                 let kernel = self.mount.kernel.clone();
                 kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
-                tokio::spawn(async move {
+                Chore::spawn(async move {
                     following.await;
                     kernel.rest_from(start, MAX_CHECKED_DEPTH, Duration::ZERO);
                 });
@@ -256,7 +257,7 @@ impl Call {
             // The helper is bringing another directory here, and that one's entry may be at this one's new place.
             let (mount, may_follow) =
                 (self.mount.clone(), !is_out_of_reach && !kernel.is_the_helper(self.pid));
-            let following = tokio::spawn(async move {
+            let following = Chore::spawn(async move {
                 may_follow && mount.clone().follow(id, position.clone()).await
                     || mount.park(id, position).await
             });
@@ -303,7 +304,7 @@ impl Call {
     pub fn restore_what_it_dropped(&self, place: Place) {
         let Some(id) = self.mount.kernel.take_dropped(self.pid, place) else { return };
         let mount = self.mount.clone();
-        tokio::spawn(async move {
+        Chore::spawn(async move {
             let (kernel, position) = (&mount.kernel, mount.kernel.position(id)?);
             kernel.note_dropped(id, (position.parent, &position.name));
             // A look-up from before the rename may have been answered after it, and have put the old place back.
@@ -499,7 +500,7 @@ impl Shared {
             let following = async move {
                 mount.has_left(id, &position).await == Some(true) && mount.follow(id, position).await
             };
-            timeout(PATIENCE, tokio::spawn(following)).await.ok()?.ok()?;
+            timeout(PATIENCE, Chore::spawn(following)).await.ok()?.ok()?;
             dir = id;
         }
         Some(())

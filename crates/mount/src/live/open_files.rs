@@ -11,6 +11,8 @@ use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Ino, access::Job};
 
 use super::{OpenFile, locks::stale_files::StaleFiles};
+use crate::serve::Shared;
+use crate::succession::Parts;
 use crate::{handles::Handles, keeper::Ledger, serve::Result};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,16 +52,36 @@ impl OpenFiles {
 
     pub fn insert(&self, open: OpenFile) -> FileHandle {
         let open = Arc::new(open);
+        self.group(&open);
+        let handle = self.by_handle.insert(open.clone());
+        self.list(handle, &open);
+        handle
+    }
+
+    pub fn pass(&self, parts: &mut Parts, mount: &Shared) {
+        let OpenFiles { by_handle, by_group: _, ledger: _, stale: _ } = self;
+        by_handle.pass("open files", parts, OpenFile::save, |handle, saved| {
+            let open = Arc::new(OpenFile::resume(mount, saved));
+            self.group(&open);
+            self.list(handle, &open);
+            open
+        });
+    }
+
+    pub fn is_any_within_an_append(&self) -> bool {
+        self.by_handle.all().iter().any(|open| open.is_within_an_append())
+    }
+
+    fn list(&self, handle: FileHandle, open: &OpenFile) {
+        self.ledger.get().filter(|_| !open.is_sealed).inspect(|ledger| ledger.note_open(handle.0, open.id.0));
+    }
+
+    fn group(&self, open: &Arc<OpenFile>) {
         let mut by_group = self.by_group.write();
-        by_group.extend(first_groups(&open).map(|group| (key(group, &open), open.clone())));
+        by_group.extend(first_groups(open).map(|group| (key(group, open), open.clone())));
         if open.is_renewed_by_locks() {
             self.stale.note_open(open.file.handle(), open.locking.version);
         }
-        drop(by_group);
-        let (id, ledger) = (open.id, self.ledger.get().filter(|_| !open.is_sealed));
-        let handle = self.by_handle.insert(open);
-        ledger.inspect(|ledger| ledger.note_open(handle.0, id.0));
-        handle
     }
 
     pub fn get(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {

@@ -35,6 +35,22 @@ pub struct Writes {
     failure: Option<Errno>,
 }
 
+impl Writes {
+    pub fn is_within_an_append(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// All that there is between two calls.
+    pub fn failure(&self) -> Option<Errno> {
+        let Writes { failure, unfinished: _ } = *self;
+        failure
+    }
+
+    pub fn after(failure: Option<Errno>) -> Writes {
+        Writes { unfinished: None, failure }
+    }
+}
+
 /// The first parts of an append.
 struct Unfinished {
     pid: u32,

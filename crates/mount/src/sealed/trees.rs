@@ -13,6 +13,8 @@ use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Sealed;
+use crate::succession::Parts;
 use crate::{
     Error, Options,
     kernel_cache::{Role, SealedNode, Tree},
@@ -139,6 +141,23 @@ impl Shared {
         Ok(())
     }
 
+    pub fn pass_sealed(self: &Arc<Self>, parts: &mut Parts) {
+        // The first three are the successor's from its start. It asks the ranks again what is above its root, and
+        // a report on a seal that has failed is read at once or never.
+        let Sealed {
+            kernel_decides: _,
+            guards_access: _,
+            held_root: _,
+            above_root: _,
+            attempts: _,
+            may_be_a_layer,
+            trees,
+        } = &self.sealed;
+        parts.flag("may be a layer", may_be_a_layer);
+        let trees: Vec<_> = trees.0.lock().values().filter_map(Weak::upgrade).collect();
+        self.kernel.pass_trees(parts, &trees, |top| self.tree(top, self.client.hold(top.ino)));
+    }
+
     async fn hold_tree(self: &Arc<Self>, caller: &Caller, top: Handle) -> Result<Arc<Tree>> {
         if let Some(tree) = self.sealed.trees.0.lock().get(&top.ino).and_then(Weak::upgrade) {
             return Ok(tree);
@@ -155,7 +174,7 @@ impl Shared {
         let mut trees = self.sealed.trees.0.lock();
         let known = trees.entry(top.ino).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let tree = Arc::new(Tree::new(held));
+            let tree = Arc::new(Tree::new(top, held));
             *known = Arc::downgrade(&tree);
             tokio::spawn(self.clone().watch(top, known.clone()));
             tree

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use rankfs_client::{Client, file::Files};
 use rankfs_proto::{Errno, snapshot::SnapshotId};
 use rustix::process::{Resource, getrlimit};
@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::serve::Result;
+use crate::succession::Chore;
 
 const IDLE: Duration = Duration::from_secs(5);
 /// It has nothing to lose.
@@ -67,10 +68,28 @@ impl Clients {
         // Connecting may start threads, so it goes on as a task, and not on a poller's thread.
         tokio::task::yield_now().await;
         let client = self.present.connect_to_snapshot(snapshot).await.map_err(|_| Errno::Io)?;
+        Ok(self.add(&mut readers, snapshot, client))
+    }
+
+    /// None while one is being added or closed.
+    pub fn all(&self) -> Option<Vec<Arc<Reader>>> {
+        Some(self.readers.try_lock().ok()?.values().map(|(reader, _)| reader.clone()).collect())
+    }
+
+    /// For a successor, which leaves it frozen.
+    pub fn resume(self: &Arc<Self>, snapshot: SnapshotId) -> Arc<Reader> {
+        let connecting = tokio::task::unconstrained(self.present.connect_to_snapshot(snapshot));
+        let client =
+            connecting.now_or_never().and_then(|it| it.ok()).expect("a sibling waits for no monitor");
+        client.freeze();
+        self.add(&mut self.readers.try_lock().expect("no request has been served"), snapshot, client)
+    }
+
+    fn add(self: &Arc<Self>, readers: &mut Readers, snapshot: SnapshotId, client: Client) -> Arc<Reader> {
         let reader = Arc::new(Reader { files: Files::new(client.clone()), client });
         readers.insert(snapshot, (reader.clone(), Instant::now()));
         tokio::spawn(self.clone().close_when_idle(snapshot));
-        Ok(reader)
+        reader
     }
 
     fn most(&self) -> usize {
@@ -92,6 +111,7 @@ impl Clients {
             }
         };
         if let Some((reader, _)) = reader {
+            let _chore = Chore::begin();
             _ = reader.client.close_within(CLOSE_PATIENCE).await;
         }
     }

@@ -10,6 +10,7 @@ mod names;
 mod nodes;
 mod numbers;
 mod reads;
+mod succession;
 mod top;
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use rankfs_client::saving::wire;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{
     Attr, Core, Counts, Ino, Kind, Name,
@@ -10,6 +11,7 @@ use rankfs_proto::{
     snapshot::SnapshotId,
 };
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 /// The present's ids are below 2^53, or have the top bit.
 const FIRST_ID: u64 = 1 << 62;
@@ -18,19 +20,22 @@ pub fn is_past(id: INodeNo) -> bool {
     id.0 >> 62 == 1
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Node {
     Index(Arc<Index>),
     Inode(Arc<Inode>),
 }
 
 /// A `.snap`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Index {
     /// The directory that it is in.
     pub dir: Ino,
     /// From the mount's top to that.
     pub path: Vec<Name>,
     /// What snapshots have there, as far as anybody has looked.
+    #[serde(skip)]
     pub ways: Mutex<BTreeMap<SnapshotId, Arc<Way>>>,
 }
 
@@ -40,20 +45,24 @@ pub struct Way {
     pub end: Option<Attr>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Inode {
     /// The kernel allows a directory only one place, so each `.snap` has nodes of its own.
     pub index: INodeNo,
     pub snapshot: SnapshotId,
+    #[serde(with = "wire")]
     pub attr: Attr,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Identity {
     Index(INodeNo, Vec<Name>),
     Inode(INodeNo, SnapshotId, Ino),
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Nodes {
     ids: FxHashMap<Identity, INodeNo>,
     /// With their counts of look-ups.

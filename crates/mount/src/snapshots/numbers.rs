@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, snapshot::SnapshotId};
+use serde::{Deserialize, Serialize};
 
 /// The present's numbers have no more bits than this.
 const BITS: u32 = 53;
@@ -16,7 +17,7 @@ const RANGES: std::ops::Range<u64> = 2..1 << 10;
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Each snapshot's range. The one that was used longest ago is at the back.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Numbers(VecDeque<(SnapshotId, u64)>);
 
 impl Numbers {

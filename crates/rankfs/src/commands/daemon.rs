@@ -25,7 +25,7 @@ pub struct DaemonArgs {
     // daemon behind. Turn it on only in tests. It has no gain to measure, and no journal entry.
     /// Exit when standard input ends, so as not to outlive a test
     #[arg(long, hide = true)]
-    exit_with_stdin: bool,
+    pub exit_with_stdin: bool,
 }
 
 #[derive(clap::Args)]

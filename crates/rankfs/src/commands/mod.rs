@@ -26,6 +26,7 @@ mod quota;
 mod rank;
 mod remount;
 mod repair;
+mod replace;
 mod restore;
 mod seal;
 mod server;
@@ -85,6 +86,9 @@ enum Command {
     /// What a mount runs to be ended safely if it dies
     #[command(hide = true, name = rankfs_mount::KEEPER_COMMAND)]
     MountKeeper,
+    /// What a mount in the foreground becomes once it has been replaced
+    #[command(hide = true, name = rankfs_mount::WAITER_COMMAND)]
+    MountWaiter,
     /// What the C library runs to reach Ceph from an exit handler
     #[command(hide = true, name = rankfs_store::EXIT_HELPER_COMMAND)]
     ExitHelper { errand: String },
@@ -172,6 +176,7 @@ impl Cli {
             Command::Mount(args) => mount::run(dir, args),
             Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
             Command::MountKeeper => mount::keep(),
+            Command::MountWaiter => rankfs_admin::runtime::exit(rankfs_mount::run_waiter()?),
             Command::ExitHelper { errand } => Ok(rankfs_store::run_exit_helper(&errand)?),
             Command::Coroner => coroner::run(dir),
             Command::Fs(args) => block_on(fs::run(dir, args)),

@@ -12,11 +12,12 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_admin::{output::say, runtime::StopRequests, snapshots};
 use rankfs_client::Client;
-use rankfs_mount::{Mount, Mounted, Options, State};
+use rankfs_mount::{Mount, Mounted, Options, Predecessor, State, Succession};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
 use super::daemon::DaemonArgs;
+use super::replace;
 
 /// What the background process tells the one that started it. Anything else is a warning before that, or an error.
 const MOUNTED: &str = "mounted";
@@ -38,6 +39,13 @@ pub struct Args {
     /// No rank is asked, so one that is only slow answers at once
     #[arg(long, conflicts_with_all = ["sealed", "snapshot", "foreground", "options"])]
     state: bool,
+    /// Hand the mount that is there to this program, while its jobs go on. It keeps its options. If that fails, the old process serves on
+    #[arg(long, conflicts_with_all = ["state", "sealed", "snapshot", "foreground", "options"])]
+    replace: bool,
+    /// With --replace: give up once calls have been held up for this long
+    #[arg(long, value_name = "SECONDS", requires = "replace", default_value_t = replace::USUAL_PAUSE_SECONDS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=replace::LONGEST_PAUSE_SECONDS))]
+    within: u64,
     /// Mount only this sealed tree, read-only
     #[arg(long, value_name = "TREE")]
     sealed: Option<String>,
@@ -69,6 +77,9 @@ pub struct Args {
     /// This is the background process
     #[arg(long, hide = true)]
     detached: bool,
+    /// A mount has started this process to take its place. The next release must accept all that it is given with this
+    #[arg(long, hide = true)]
+    successor: bool,
     #[command(flatten)]
     helper: HelperFlags,
     #[command(flatten)]
@@ -107,6 +118,11 @@ pub fn translate_helper_call(mut words: Vec<OsString>) -> Vec<OsString> {
 pub fn run(dir: &Path, mut args: Args) -> Result<()> {
     if args.state {
         return show_state(&args.path);
+    } else if args.replace {
+        return replace::run(&args.path, args.within, false);
+    } else if args.successor {
+        return serve(dir, &args.path, &args)
+            .inspect_err(|error| Predecessor::tell_of_failure(format!("{error:#}")));
     }
     if args.options.iter().any(|option| option == "remount") {
         return if args.helper.fake { Ok(()) } else { super::remount::run(&args.path, &args.options) };
@@ -155,16 +171,22 @@ fn show_state(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// For another process that is to serve the same mount, in this role.
+fn arguments(dir: &Path, path: &Path, args: &Args, role: &str) -> Vec<OsString> {
+    let mut words = vec![role.to_owned(), "-o".to_owned(), args.options.join(",")];
+    words.extend(args.sealed.iter().map(|tree| format!("--sealed={tree}")));
+    words.extend(args.snapshot.iter().map(|name| format!("--snapshot={name}")));
+    words.extend(args.helper.sloppy.then(|| "-s".to_owned()));
+    let first = ["--cluster".into(), dir.into(), "mount".into(), path.into()];
+    first.into_iter().chain(words.into_iter().map(OsString::from)).collect()
+}
+
 fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     // A user may mount from a folder that only the administrator can write to.
     let log = fs::create_dir_all(dir.join("logs"))
         .and_then(|()| fs::File::options().create(true).append(true).open(dir.join("logs/mount.log")));
     let mut child = Command::new(env::current_exe()?)
-        .args(["--cluster".as_ref(), dir.as_os_str(), "mount".as_ref(), path.as_os_str()])
-        .args(["--detached", "-o", &args.options.join(",")])
-        .args(args.sealed.iter().map(|tree| format!("--sealed={tree}")))
-        .args(args.snapshot.iter().map(|name| format!("--snapshot={name}")))
-        .args(args.helper.sloppy.then_some("-s"))
+        .args(arguments(dir, path, args, "--detached"))
         .current_dir("/")
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
@@ -220,8 +242,39 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
     Ok(Client::connect(dir, settings).await?)
 }
 
+async fn mount(
+    dir: &Path,
+    path: &Path,
+    settings: rankfs_client::Options,
+    options: &Options,
+) -> Result<(Client, Mount)> {
+    let client = connect(dir, settings, options).await?;
+    let mount = Mount::new(client.clone(), path, options).await;
+    if mount.is_err() {
+        // A session that is left behind holds up every seal and every purge, until it is evicted.
+        _ = client.close_within(super::session::CLOSE_PATIENCE).await;
+    }
+    Ok((client, mount?))
+}
+
+async fn take_over(
+    dir: &Path,
+    settings: rankfs_client::Options,
+    predecessor: Predecessor,
+    options: &Options,
+) -> Result<(Client, Mount)> {
+    let client =
+        Client::connect(dir, rankfs_client::Options { snapshot: predecessor.snapshot(), ..settings }).await?;
+    Ok((client.clone(), Mount::take_over(client, predecessor, options).await?))
+}
+
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
-    let (client, options) = settings(dir, args)?;
+    let predecessor = args.successor.then(Predecessor::meet).transpose()?;
+    let (client, mut options) = settings(dir, args)?;
+    let mut arguments = arguments(dir, path, args, "--successor");
+    arguments.extend(args.daemon.exit_with_stdin.then(|| "--exit-with-stdin".into()));
+    let (is_supervised, flush_log) = (args.foreground, rankfs_admin::log::flush);
+    options.succession = Some(Succession { arguments, is_supervised, build: &crate::BUILD, flush_log });
     ignore_needless_signals();
     avoid_the_oom_killer(MOUNTS_OOM_SCORE);
     args.daemon.prepare_process();
@@ -231,13 +284,10 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let served = runtime.block_on(async {
         rankfs_net::spin_before_sleeping();
         let stop = StopRequests::new()?;
-        let client = connect(dir, client, &options).await?;
-        let mount = Mount::new(client.clone(), path, &options).await;
-        if mount.is_err() {
-            // A session that is left behind holds up every seal and every purge, until it is evicted.
-            _ = client.close_within(super::session::CLOSE_PATIENCE).await;
-        }
-        let mount = mount?;
+        let (client, mount) = match predecessor {
+            Some(predecessor) => take_over(dir, client, predecessor, &options).await?,
+            None => mount(dir, path, client, &options).await?,
+        };
         tracing::info!("rankfs {} serves {}", *crate::BUILD, path.display());
         client.report_build(crate::BUILD.clone());
         tokio::spawn(unmount_when_asked(stop, mount.entry()));

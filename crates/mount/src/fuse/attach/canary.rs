@@ -52,6 +52,11 @@ impl Canary {
         reply.entry(&FOR_EVER, &attributes(id, CONTENTS.len()), Generation(0));
     }
 
+    /// The write that is being left unanswered.
+    pub fn request(&self) -> Option<rankfs_fuse::RequestId> {
+        self.write.lock().as_ref().map(ReplyWrite::request)
+    }
+
     pub fn hold(&self, write: ReplyWrite) {
         *self.write.lock() = Some(write);
         self.has_arrived.notify_one();

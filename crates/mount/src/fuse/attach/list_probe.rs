@@ -41,7 +41,7 @@ pub fn kernel_always_asks_for_lists() -> io::Result<bool> {
         // If the process is killed, the connection must end with the threads that serve it, or the asker would wait for good.
         // SAFETY: this thread and those that it starts use only descriptors that it opens from here on, and give none away.
         unsafe { unshare_unsafe(UnshareFlags::FILES) }?;
-        let (_connection, top, session) = one_file_nowhere(filesystem)?;
+        let (top, session) = one_file_nowhere(filesystem)?;
         let serving = thread::Builder::new().spawn(|| session.run())?;
         _ = offer.send(std::fs::canonicalize("/proc/thread-self")?.join(format!("fd/{}", top.as_raw_fd())));
         _ = finished.recv();

@@ -109,8 +109,8 @@ pub fn mount_nowhere(kind: &str, settings: &[(&str, String)]) -> io::Result<Owne
     Ok(fsmount(&draft, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
 }
 
-/// A FUSE file system whose top is a file, and that has no path. It gives the connection, that file, and the session to run.
-fn one_file_nowhere(filesystem: impl rankfs_fuse::Filesystem) -> io::Result<(File, OwnedFd, Session)> {
+/// A FUSE file system whose top is a file, and that has no path. It gives that file, and the session to run.
+fn one_file_nowhere(filesystem: impl rankfs_fuse::Filesystem) -> io::Result<(OwnedFd, Session)> {
     let connection = open_to_write("/dev/fuse")?;
     let settings = [
         ("fd", connection.as_raw_fd().to_string()),
@@ -120,8 +120,8 @@ fn one_file_nowhere(filesystem: impl rankfs_fuse::Filesystem) -> io::Result<(Fil
     ];
     let top = mount_nowhere("fuse", &settings)?;
     let terms = Terms { flags: InitFlags::empty(), max_transfer: 4096, max_pages: 1, max_background: 16 };
-    let accepted = Connection::accept(connection.try_clone()?.into(), |_| terms)?;
-    Ok((connection, top, Session::new(accepted, filesystem, Staffing::OneThread)))
+    let accepted = Connection::accept(connection.into(), |_| terms)?;
+    Ok((top, Session::new(accepted, filesystem, Staffing::OneThread)))
 }
 
 /// Gives this thread a root directory of its own, which holds only that block device, and goes when the thread does.

@@ -22,6 +22,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_fuse::{Agreed, Connection, Session, Staffing};
 use rankfs_fuse::{
     Errno, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
     ReplyOpen, ReplyWrite, Request, WriteFlags,
@@ -31,12 +32,14 @@ use rustix::{
     fs::{Advice, fadvise},
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     canary::{FOR_EVER, attributes},
     one_file_nowhere, open_to_write,
 };
 use crate::serve::Shared;
+use crate::succession::{Chore, Intake, Parts};
 
 const PAGE: [u8; 4096] = [0; 4096];
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
@@ -44,7 +47,7 @@ const LOOK_AT_THE_PAGE_EVERY: Duration = Duration::from_millis(10);
 
 /// A tripwire that is not armed yet, and answers each write at once.
 pub struct Wire {
-    connection: File,
+    intake: Intake,
     state: Arc<Mutex<State>>,
 }
 
@@ -54,7 +57,7 @@ struct State {
     page: Page,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 enum Page {
     #[default]
     Clean,
@@ -85,18 +88,21 @@ struct Armed {
 pub struct Tripwire {
     state: Arc<Mutex<State>>,
     kept: UnixStream,
+    device: Arc<File>,
+    intake: Intake,
 }
 
 impl Wire {
     /// Also returns the file for the loop device to stand on.
     pub fn lay() -> io::Result<(Wire, OwnedFd)> {
         let state = Arc::default();
-        let (connection, top, session) = one_file_nowhere(Backing(Arc::clone(&state)))?;
-        thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
+        let (top, session) = one_file_nowhere(Backing(Arc::clone(&state)))?;
+        let intake = Intake::of(&session);
+        Tripwire::serve(session)?;
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.
         backing.metadata()?;
-        Ok((Wire { connection, state }, backing.into()))
+        Ok((Wire { intake, state }, backing.into()))
     }
 
     /// Mounting empties the device's cache, so this comes afterwards.
@@ -105,12 +111,18 @@ impl Wire {
         // `syncfs` goes on. The device must end last, since that writes its page, and nobody would answer.
         // So would the end of the mount namespace.
         let namespace = File::open("/proc/self/ns/mnt")?;
-        let kept = keep_until_last([namespace.as_fd(), device.as_fd(), self.connection.as_fd()])?;
+        let kept =
+            keep_until_last([namespace.as_fd(), device.as_fd(), self.intake.gate.connection().as_fd()])?;
+        let tripwire = self.tie(device, kept, mount);
+        tripwire.state.lock().reset(Page::Dirty)?;
+        Ok(tripwire)
+    }
+
+    fn tie(self, device: File, kept: UnixStream, mount: &Arc<Shared>) -> Tripwire {
         let (device, runtime) = (Arc::new(device), tokio::runtime::Handle::current());
-        let mut state = self.state.lock();
-        state.armed = Some(Armed { device, mount: Arc::downgrade(mount), runtime });
-        state.reset(Page::Dirty)?;
-        Ok(Tripwire { state: self.state.clone(), kept })
+        self.state.lock().armed =
+            Some(Armed { device: device.clone(), mount: Arc::downgrade(mount), runtime });
+        Tripwire { state: self.state, kept, device, intake: self.intake }
     }
 }
 
@@ -126,7 +138,45 @@ fn keep_until_last(files: [BorrowedFd; 3]) -> io::Result<UnixStream> {
     Ok(receiver)
 }
 
+const NAMES_OF_FILES: [&str; 3] = ["tripwire's connection", "tripwire's device", "tripwire's last files"];
+
 impl Tripwire {
+    pub fn serve(session: Session) -> io::Result<()> {
+        thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run()).map(drop)
+    }
+
+    pub fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
+    /// For a successor, by name.
+    pub fn all_files(&self) -> impl Iterator<Item = (&'static str, BorrowedFd<'_>)> {
+        NAMES_OF_FILES.into_iter().zip([
+            self.intake.gate.connection().as_fd(),
+            self.device.as_fd(),
+            self.kept.as_fd(),
+        ])
+    }
+
+    /// From those files. The session is to be [served](Self::serve) once the mount has been taken over.
+    pub fn inherit(
+        file: impl FnMut(&str) -> io::Result<OwnedFd>,
+        agreed: Agreed,
+        mount: &Arc<Shared>,
+    ) -> io::Result<(Tripwire, Session)> {
+        let ([connection, device, kept], state) = (NAMES_OF_FILES.map(file), Arc::default());
+        let session = Session::new(
+            Connection::resume(connection?, agreed)?,
+            Backing(Arc::clone(&state)),
+            Staffing::OneThread,
+        );
+        Ok((Wire { intake: Intake::of(&session), state }.tie(device?.into(), kept?.into(), mount), session))
+    }
+
+    pub fn pass(&self, parts: &mut Parts) {
+        parts.pass("tripwire's page", || self.state.lock().page, |page| self.state.lock().page = page);
+    }
+
     /// Whoever else holds the mount's connection must hold this too, so that the order of their ends is kept.
     pub fn files(&self) -> BorrowedFd<'_> {
         self.kept.as_fd()
@@ -136,7 +186,7 @@ impl Tripwire {
     ///
     /// The write is only begun here. A thread that waited for it, as in `fsync`, could not be killed. It would keep the
     /// connection open with nobody left to answer, and so hang every `sync` on the machine for good.
-    pub async fn disarm(self) {
+    pub async fn disarm(&self) {
         let Some(Armed { device, .. }) = self.state.lock().armed.take() else { return };
         loop {
             let page = self.state.lock().page;
@@ -194,6 +244,7 @@ impl Armed {
     /// The kernel keeps an error for the next `syncfs`. That may be long in coming, so the mount does not count it as told.
     fn trip(&self) -> Result<(), Errno> {
         let Some(mount) = self.mount.upgrade() else { return Ok(()) };
+        let _chore = Chore::begin();
         let saving = self.runtime.spawn(async move {
             // Of several calls that wait for one write, only the first gets its error, and the rest succeed. So a full store
             // is waited out.

@@ -9,7 +9,9 @@
 
 use std::time::{Duration, Instant};
 
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
+use serde::{Deserialize, Serialize};
 
 use super::links::TAKEN_IN_WITHIN;
 use crate::{
@@ -24,8 +26,12 @@ const QUIET_AFTER: Duration = Duration::from_millis(10);
 const MAX_ANSWERS: usize = 64;
 
 /// A new mode or owner, which the kernel has been told and may not have taken in.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(in crate::kernel_cache) struct News {
+    #[serde(with = "ages")]
     told_at: Instant,
+    #[serde(with = "ages")]
     last_told_at: Instant,
     /// The thread that was given each answer since.
     told_to: Vec<u32>,

@@ -21,12 +21,12 @@ const SWEEP_EVERY: usize = 256;
 const OCCUPANTS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(in crate::kernel_cache) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
+pub(in crate::kernel_cache) struct Departures(pub Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
 
 /// The directories that have just left these names, whatever has them now. If that is something else, a look-up has no answer
 /// that is sure to leave the kernel's entry alone, since it does not say which of the two it is about.
 #[derive(Default)]
-pub(in crate::kernel_cache) struct LastOccupants(Mutex<FxHashMap<(INodeNo, Name), (INodeNo, Instant)>>);
+pub(in crate::kernel_cache) struct LastOccupants(pub Mutex<FxHashMap<(INodeNo, Name), (INodeNo, Instant)>>);
 
 impl LastOccupants {
     pub fn note(&self, place: (INodeNo, Name), id: INodeNo) {

@@ -11,8 +11,10 @@
 
 use std::time::{Duration, Instant};
 
+use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Entry, Errno, Ino, Kind};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     callers,
@@ -136,25 +138,36 @@ impl Removal<'_> {
 }
 
 /// What is known of the link count that the kernel has for one file.
-#[derive(Default)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(in crate::kernel_cache) struct Links {
     /// It is known to have [no name left](super::unlinked).
+    #[serde(skip_serializing_if = "is_default")]
     pub is_unlinked: bool,
+    #[serde(skip)]
     pub are_names_being_dropped: bool,
     /// When a census first named it, if it is a directory.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     pub first_census: Option<Instant>,
     /// This mount has removed a name of it, and has yet to find out whether that was the last.
+    #[serde(skip_serializing_if = "is_default")]
     pub has_lost_a_name: bool,
     /// The kernel holds the file's lock until it has counted an unlink, so only the latest can matter.
+    #[serde(skip_serializing_if = "is_default")]
     uncounted: Option<Uncounted>,
     /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     latest: Option<(u32, Instant)>,
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     latest_of_the_others: Option<Instant>,
     /// The thread of the last write, and the time by which it has run again. Only then does the kernel drop answers for it.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     last_write: Option<(u32, Instant)>,
 }
 
 /// An unlink that the kernel may have yet to count.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Uncounted {
     pid: u32,
     /// The helper has been asked to touch the file.

@@ -8,11 +8,14 @@
 use std::{mem, time::Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Entry, Errno, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::stale::NEXT_REQUEST_WITHIN;
+use crate::succession::Parts;
 use crate::{
     callers,
     kernel_cache::{Found, Kernel, Node, Place},
@@ -30,12 +33,16 @@ struct Shard {
     left_by_sweep: usize,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct LastLookup {
     place: (INodeNo, Name),
     /// None if the kernel was given nothing, or a stand-in.
     found: Option<Entry>,
+    #[serde(with = "ages")]
     asked_at: Instant,
     /// When its previous look-up came. This one may have waited in the kernel ever since.
+    #[serde(with = "ages")]
     sent_after: Option<Instant>,
     since: Since,
     /// The node ids that the thread was given at its last two names, the later first.
@@ -46,9 +53,10 @@ struct LastLookup {
 type Source = ((INodeNo, Name), Entry, Instant);
 
 /// What a thread has asked since its last look-up.
+#[derive(Clone, Serialize, Deserialize)]
 enum Since {
     /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
-    Nothing(Option<Source>),
+    Nothing(#[serde(with = "ages")] Option<Source>),
     Removal,
     /// Nothing, and it was given what has [left](super::departures) that name, in this call.
     Misled(INodeNo, Option<String>),
@@ -76,6 +84,13 @@ impl LastLookup {
 impl LastLookups {
     pub fn new() -> LastLookups {
         LastLookups(std::array::from_fn(|_| Mutex::default()))
+    }
+
+    pub fn pass(&self, parts: &mut Parts) {
+        let save = || self.0.iter().flat_map(|shard| shard.lock().by_thread.clone()).collect::<Vec<_>>();
+        parts.pass("last look-ups", save, |all: Vec<(u32, LastLookup)>| {
+            all.into_iter().for_each(|(thread, last)| _ = self.shard(thread).by_thread.insert(thread, last));
+        });
     }
 
     fn shard(&self, pid: u32) -> MutexGuard<'_, Shard> {

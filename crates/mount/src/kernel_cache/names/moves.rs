@@ -2,25 +2,37 @@
 
 use std::{
     ffi::OsStr,
-    hash::{BuildHasher, RandomState},
     io,
     os::unix::ffi::OsStrExt,
     path::PathBuf,
-    sync::LazyLock,
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, Name};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::kernel_cache::{Kernel, Place, Position};
+use crate::succession::Parts;
 
 const ALIAS: &str = ".rankfs-moved-";
 
 /// Nobody can guess it, and so take the name first, or lay it in the helper's way.
 pub fn alias_of(id: INodeNo) -> String {
-    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    format!("{ALIAS}{}-{:x}", id.0, KEY.hash_one(id.0))
+    format!("{ALIAS}{}-{:x}", id.0, SipHasher13::new_with_key(alias_key()).hash(&id.0.to_le_bytes()))
+}
+
+static ALIAS_KEY: OnceLock<[u8; 16]> = OnceLock::new();
+
+fn alias_key() -> &'static [u8; 16] {
+    ALIAS_KEY.get_or_init(rand::random)
+}
+
+pub(in crate::kernel_cache) fn pass_alias_key(parts: &mut Parts) {
+    parts.pass("key of aliases", alias_key, |key| ALIAS_KEY.set(key).expect("a successor has made no alias"));
 }
 
 pub(in crate::kernel_cache) fn aliased(name: &[u8]) -> Option<INodeNo> {
@@ -29,7 +41,8 @@ pub(in crate::kernel_cache) fn aliased(name: &[u8]) -> Option<INodeNo> {
 }
 
 /// For one place of one directory.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(in crate::kernel_cache) struct Moves {
     /// Where it still is if the kernel has failed to move it here.
     pub came_from: Option<Position>,
@@ -40,7 +53,9 @@ pub(in crate::kernel_cache) struct Moves {
     /// If it is here under an alias.
     true_name: Option<Name>,
     /// Until then nobody asks whether it has left.
+    #[serde(with = "ages")]
     rests_until: Option<Instant>,
+    #[serde(with = "ages")]
     first_asked_by_old_name: Option<Instant>,
 }
 

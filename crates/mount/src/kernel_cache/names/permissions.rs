@@ -10,8 +10,10 @@
 
 use std::time::{Duration, Instant};
 
+use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Kind};
+use serde::{Deserialize, Serialize};
 
 use super::{
     acls::News,
@@ -26,19 +28,28 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 /// The first answer in a directory comes before its read grant, and so cannot be cached. The grant is durable by then.
 const FIRST_ASK_AGAIN_AFTER: Duration = Duration::from_millis(30);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(in crate::kernel_cache) struct Permissions {
     /// The latest that the kernel has been told, and when.
+    #[serde(with = "ages")]
     told: Option<(Rights, Instant)>,
     /// When it was last told others, unless it has surely taken these since.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     told_others_at: Option<Instant>,
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     asked_at: Option<Instant>,
     /// It grows, for a directory that changes too often to be cached.
+    #[serde(skip_serializing_if = "is_default")]
     ask_again_after: Duration,
+    #[serde(skip_serializing_if = "is_default")]
     pub news: Option<Box<News>>,
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     last_notice: Option<Instant>,
+    #[serde(skip_serializing_if = "is_default")]
     has_just_changed: bool,
     pub keeping: Keeping,
+    #[serde(skip_serializing_if = "is_default")]
     pub has_been_wide: bool,
 }
 

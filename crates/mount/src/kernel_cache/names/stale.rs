@@ -11,12 +11,16 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::Client;
+use rankfs_client::saving::ages::{self, Aged};
 use rankfs_client::{Held, Step};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Counts, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::succession::Parts;
 use crate::{
     callers::{CallMark, unless_stuck},
     convert,
@@ -35,8 +39,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(230);
 #[derive(Default)]
 pub(in crate::kernel_cache) struct ToldStale(Arc<Mutex<FxHashMap<u32, Told>>>);
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Told {
+    #[serde(with = "ages")]
     at: Instant,
     /// A second walk can wait for any time, so only this keeps the thread here after [`NEXT_REQUEST_WITHIN`].
     call: Option<CallMark>,
@@ -55,10 +61,24 @@ impl ToldStale {
         self.insert(pid, call);
     }
 
-    /// The calls of a loop all look the same, so the thread is watched until it is seen between two of them.
+    pub fn pass(&self, name: &str, parts: &mut Parts) {
+        parts.pass(
+            name,
+            || self.0.lock().clone(),
+            |all: FxHashMap<u32, Told>| {
+                all.into_iter().for_each(|(pid, told)| self.insert_told(pid, told));
+            },
+        );
+    }
+
     fn insert(&self, pid: u32, call: Option<CallMark>) {
-        let (all, at) = (self.0.clone(), Instant::now());
-        all.lock().insert(pid, Told { at, call: call.clone() });
+        self.insert_told(pid, Told { at: Instant::now(), call });
+    }
+
+    /// The calls of a loop all look the same, so the thread is watched until it is seen between two of them.
+    fn insert_told(&self, pid: u32, told: Told) {
+        let (all, Told { at, call }) = (self.0.clone(), told.clone());
+        all.lock().insert(pid, told);
         tokio::spawn(async move {
             let is_latest = |all: &FxHashMap<u32, Told>| all.get(&pid).is_some_and(|told| told.at == at);
             sleep(NEXT_REQUEST_WITHIN).await;
@@ -112,6 +132,20 @@ struct Obstacle {
     found: Step,
     found_at: Instant,
     _held: Held,
+}
+
+impl Obstacles {
+    pub fn pass(&self, parts: &mut Parts, client: &Client) {
+        let save_one = |(&pid, Obstacle { place, found, found_at, _held }): (&u32, &Obstacle)| {
+            (pid, place.clone(), found.clone(), found_at.save())
+        };
+        let resume_one = |(pid, place, found, at): (u32, _, Step, _)| {
+            let _held = client.hold(found.entry.handle.ino);
+            (pid, Obstacle { place, found, found_at: Instant::load(at), _held })
+        };
+        let save = || self.0.lock().iter().map(save_one).collect::<Vec<_>>();
+        parts.pass("obstacles", save, |all: Vec<_>| self.0.lock().extend(all.into_iter().map(resume_one)));
+    }
 }
 
 impl Kernel {

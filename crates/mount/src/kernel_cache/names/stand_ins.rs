@@ -14,11 +14,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Kind, Name};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::stale::NEXT_REQUEST_WITHIN;
+use crate::succession::Parts;
 use crate::{callers, kernel_cache::Place};
 
 /// Each time that this many removals have been refused, threads that have gone are forgotten.
@@ -31,16 +34,24 @@ pub(in crate::kernel_cache) struct StandIns {
     refusals: AtomicUsize,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Refusal {
     dir: INodeNo,
     name: Name,
     /// The thread has had an error since, so it may be in another call by now.
     has_failed: bool,
     /// When it first had an error or a stand-in. After either, its call can end with no word to us.
+    #[serde(with = "ages")]
     in_doubt_since: Option<Instant>,
 }
 
 impl StandIns {
+    pub fn pass(&self, parts: &mut Parts) {
+        let StandIns { refused, refusals: _ } = self;
+        parts.table("refused removals", refused);
+    }
+
     pub fn expect(&self, pid: u32, (dir, name): Place) {
         let mut refused = self.refused.lock();
         if self.refusals.fetch_add(1, Relaxed).is_multiple_of(SWEEP_EVERY) {

@@ -9,8 +9,10 @@
 
 use std::time::{Duration, Instant};
 
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Kind, access::WRITE, attr::STICKY};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::kernel_cache::Kernel;
@@ -19,13 +21,14 @@ use crate::kernel_cache::Kernel;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether the kernel has the latest mode and owner that it was offered.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub enum Keeping {
     Surely,
     #[default]
     Unknown,
     /// It has been made to drop all older answers. So it takes the helper's in, as long as no notice follows.
     Cleared {
+        #[serde(with = "ages")]
         at: Instant,
         has_helper_asked: bool,
     },

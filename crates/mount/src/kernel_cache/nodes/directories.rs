@@ -9,16 +9,19 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Instant};
 
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, Name};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_cache::{
     Epoch, Kernel,
     names::moves::{Moves, aliased},
 };
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Directories {
     positions: FxHashMap<INodeNo, Position>,
     by_inode: FxHashMap<(INodeNo, Ino), INodeNo>,
@@ -29,12 +32,15 @@ pub struct Directories {
     /// The id of each opening.
     openings: FxHashMap<Ino, Vec<INodeNo>>,
     spare_ids_used: u64,
+    #[serde(with = "ages")]
     last_move: Option<Instant>,
-    epoch: Epoch,
+    #[serde(skip)]
+    pub(super) epoch: Epoch,
 }
 
 /// Where the kernel has a directory.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Position {
     pub parent: INodeNo,
     pub name: Name,

@@ -11,11 +11,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_cache::Kernel;
+use crate::succession::Table;
 
 /// For one file. Further ones are not noted.
 const MAX_NAMES: usize = 64 << 10;
@@ -26,21 +29,27 @@ type Place = (INodeNo, Name);
 #[derive(Default)]
 pub(in crate::kernel_cache) struct FileEntries(Mutex<Entries>);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Entries {
     /// With the time of its last look-up.
+    #[serde(with = "ages")]
     by_place: FxHashMap<Place, (INodeNo, Instant)>,
     by_file: FxHashMap<INodeNo, Names>,
     /// When anything was last found in each directory.
+    #[serde(with = "ages")]
     used_at: FxHashMap<INodeNo, Instant>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Names {
     all: FxHashSet<Place>,
     /// Once there are many: those that were last found.
+    #[serde(skip_serializing_if = "is_default")]
     recent: Vec<Place>,
     /// No other has been found since.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     others_found_by: Option<Instant>,
 }
 
@@ -82,6 +91,10 @@ impl Entries {
 }
 
 impl FileEntries {
+    pub fn table(&self) -> &dyn Table {
+        &self.0
+    }
+
     /// For a name that has been found. None if it leads to no such file.
     pub fn note(&self, place: &Place, id: Option<INodeNo>) {
         let mut entries = self.0.lock();

@@ -4,11 +4,14 @@
 use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
+use rankfs_client::saving::{ages, is_default, wire};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::directories::{Directories, Position};
+use crate::succession::{Parts, Table};
 use crate::{
     helper,
     kernel_cache::{
@@ -38,7 +41,8 @@ pub(in crate::kernel_cache) struct Inodes {
     pub directories: Mutex<Directories>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Shard {
     known: FxHashMap<INodeNo, Known>,
     /// Of all its inodes.
@@ -65,34 +69,50 @@ impl Shard {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(in crate::kernel_cache) struct Known {
     /// As last seen. The kernel wants counts with each name, but asks again before it shows them.
+    #[serde(with = "wire")]
     pub attr: Attr,
     /// When a look-up last led here.
+    #[serde(with = "ages")]
     pub found_at: Instant,
     /// The directory and name of that look-up.
     pub found_as: (INodeNo, Name),
     /// For a directory: when a request last showed that no rename had its lock.
+    #[serde(default, skip_serializing_if = "is_default", with = "ages")]
     pub free_of_renames_at: Option<Instant>,
     /// Where else a file has been found, or renamed to. The kernel may still have those names.
     /// A directory has here the names in it that renames gave to files which the mount could not identify.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub other_places: FxHashSet<(INodeNo, Name)>,
     /// Those by which the [`helper`] has found it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub helpers_names: Vec<Name>,
     pub pages: pages::State,
     /// How many open file descriptions it has.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub openings: u32,
     /// When a read on this node last counted, unless the time of access has been set here since.
+    #[serde(default, skip_serializing_if = "is_default")]
     last_read: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub truncations: Truncations,
+    #[serde(default, skip_serializing_if = "Programs::is_blank")]
     pub programs: Programs,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub links: Links,
     pub permissions: Permissions,
+    /// This and the next are passed to a successor with their trees.
+    #[serde(skip)]
     pub sealed: Option<Arc<SealedNode>>,
     /// The sealed tree that it is known to lie in.
+    #[serde(skip)]
     pub tree: Option<Arc<Tree>>,
     lookups: u64,
     weight: usize,
+    #[serde(skip)]
     writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
@@ -342,13 +362,7 @@ impl Inodes {
 
     /// The inodes that are wanted, each with the directory and name by which it was last found.
     pub fn last_found(&self, is_wanted: impl Fn(&Known) -> bool) -> Vec<(INodeNo, (INodeNo, Name))> {
-        let mut found = Vec::new();
-        for shard in &self.shards {
-            let shard = shard.lock();
-            let wanted = shard.known.iter().filter(|(_, known)| is_wanted(known));
-            found.extend(wanted.map(|(id, known)| (*id, known.found_as.clone())));
-        }
-        found
+        self.gather(|id, known| is_wanted(known).then(|| (id, known.found_as.clone())))
     }
 
     pub fn directory_at(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
@@ -408,6 +422,24 @@ impl Inodes {
         known.weigh(&mut shard.weight, &mut shard.added);
         self.note_new_rights(known);
         known.attr.counts
+    }
+
+    /// These tables are nearly all that a large mount passes, so each thread takes some of them, and of the `others`.
+    pub fn pass<'a>(&'a self, parts: &mut Parts, others: [(&str, &'a dyn Table); 2]) {
+        let Inodes { shards, directories, epoch, root: _ } = self;
+        let named = others.into_iter().chain([("directories", directories as &dyn Table)]);
+        let shards =
+            shards.iter().enumerate().map(|(number, it)| (format!("nodes {number}"), it as &dyn Table));
+        parts.large_tables(named.map(|(name, it)| (name.to_owned(), it)).chain(shards).collect());
+        directories.lock().epoch = epoch.clone();
+    }
+
+    /// What `pick` finds in each inode.
+    pub fn gather<T>(&self, pick: impl Fn(INodeNo, &Known) -> Option<T>) -> Vec<T> {
+        let of_shard = |shard: &Mutex<Shard>| -> Vec<T> {
+            shard.lock().known.iter().filter_map(|(&id, known)| pick(id, known)).collect()
+        };
+        self.shards.iter().flat_map(of_shard).collect()
     }
 
     fn note_new_rights(&self, known: &mut Known) {

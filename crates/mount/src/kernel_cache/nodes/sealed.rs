@@ -13,19 +13,23 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_client::Held;
+use rankfs_client::saving::wire;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Errno, Handle, Ino, Kind, Name, token::OpenToken};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::inodes::Known;
 use crate::kernel_cache::{Found, Kernel, Node, names::unlinked::ask_to_forget};
+use crate::succession::Parts;
 
 /// Beyond this, a removed tree may stay until the machine is short of memory or the mount ends.
 const MAX_LOOSE_NAMES: usize = 16 << 10;
 
 /// A sealed tree that the kernel has some part of.
 pub struct Tree {
-    _top: Held,
+    pub top: Handle,
+    _held: Held,
     /// Names that lead to no node of the tree's own: absent ones, pipes, and those in a directory that was entered
     /// before the seal. The kernel keeps a directory while it remembers any name in it, and never says that it has stopped.
     loose_names: Mutex<FxHashSet<(INodeNo, Name)>>,
@@ -34,9 +38,10 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn new(top: Held) -> Tree {
+    pub fn new(top: Handle, _held: Held) -> Tree {
         Tree {
-            _top: top,
+            top,
+            _held,
             loose_names: Mutex::default(),
             is_removed: AtomicBool::new(false),
             is_lost: AtomicBool::new(false),
@@ -79,7 +84,7 @@ pub struct SealedNode {
     pub bookmarks: Mutex<BTreeMap<u64, Name>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// The top, on an ordinary mount. A rename changes its name, its ctime and its `..`.
     Top,
@@ -201,4 +206,56 @@ impl Kernel {
 
 fn is_ordinary_directory(known: &Known) -> bool {
     known.tree.is_none() && known.attr.core.kind == Kind::Directory
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SavedTree {
+    top: Handle,
+    loose_names: FxHashSet<(INodeNo, Name)>,
+    is_removed: bool,
+    is_lost: bool,
+}
+
+/// A node's id, the top of the tree that it lies in, and the same with all else if it is sealed.
+#[derive(Serialize, Deserialize)]
+struct SavedMember(INodeNo, Ino, Option<(Ino, Role, SavedAttr)>);
+
+#[derive(Serialize, Deserialize)]
+struct SavedAttr(#[serde(with = "wire")] (Attr, Option<OpenToken>));
+
+impl Kernel {
+    /// It comes after the nodes themselves. `hold` gives a successor the tree that has this top.
+    pub fn pass_trees(&self, parts: &mut Parts, trees: &[Arc<Tree>], hold: impl Fn(Handle) -> Arc<Tree>) {
+        let save_tree = |tree: &Arc<Tree>| {
+            let Tree { top, loose_names, is_removed, is_lost, _held } = &**tree;
+            let (is_removed, is_lost) = (is_removed.load(Relaxed), is_lost.load(Relaxed));
+            SavedTree { top: *top, loose_names: loose_names.lock().clone(), is_removed, is_lost }
+        };
+        let save_node = |SealedNode { tree, attr, role, token, bookmarks: _ }: &SealedNode| {
+            (tree.top.ino, *role, SavedAttr((attr.clone(), *token)))
+        };
+        let save_member = |id, known: &Known| {
+            Some(SavedMember(id, known.tree.as_ref()?.top.ino, known.sealed.as_deref().map(save_node)))
+        };
+        let members = || if trees.is_empty() { Vec::new() } else { self.inodes.gather(save_member) };
+        let save = || (trees.iter().map(save_tree).collect::<Vec<_>>(), members());
+        parts.pass("sealed trees", save, |(trees, members): (Vec<SavedTree>, Vec<SavedMember>)| {
+            let resume = |SavedTree { top, loose_names, is_removed, is_lost }| {
+                let tree = hold(top);
+                *tree.loose_names.lock() = loose_names;
+                tree.is_removed.store(is_removed, Relaxed);
+                tree.is_lost.store(is_lost, Relaxed);
+                (top.ino, tree)
+            };
+            let trees: FxHashMap<_, _> = trees.into_iter().map(resume).collect();
+            for SavedMember(id, top, sealed) in members {
+                let sealed = sealed.map(|(top, role, SavedAttr((attr, token)))| {
+                    SealedNode::new(trees[&top].clone(), attr, role, token)
+                });
+                self.inodes
+                    .with(id, |known| (known.tree, known.sealed) = (Some(trees[&top].clone()), sealed));
+            }
+        });
+    }
 }

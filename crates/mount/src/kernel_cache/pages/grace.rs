@@ -9,7 +9,9 @@
 
 use std::time::{Duration, Instant};
 
+use rankfs_client::saving::ages;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{Guard, PATIENCE_UNDER_A_LOCK, Pages};
@@ -23,7 +25,8 @@ const WOKEN_AFTER: Duration = Duration::from_millis(100);
 /// Beyond this many, those that have ended are looked for.
 const MANY_READERS: usize = 256;
 
-#[derive(Default)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(super) struct Grace {
     /// The threads that have read up to the end, and have not closed the file since.
     readers: FxHashMap<u32, Reader>,
@@ -31,10 +34,13 @@ pub(super) struct Grace {
     pub padding: Option<u64>,
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Reader {
+    #[serde(skip)]
     open_requests: u32,
     /// When it was last answered, unless it has been seen to have left that call.
+    #[serde(with = "ages")]
     answered_at: Option<Instant>,
 }
 

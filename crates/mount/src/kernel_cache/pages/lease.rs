@@ -7,7 +7,9 @@ use std::{
 };
 
 use rankfs_client::machine::PageNews;
+use rankfs_client::saving::{ages, is_default};
 use rankfs_proto::{Caller, Ino, time::RECALL_PATIENCE};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 
 use super::{PageCache, Pages, Result, size::NOBODY, sweeps::ALL, to_the_end};
@@ -15,31 +17,53 @@ use super::{PageCache, Pages, Result, size::NOBODY, sweeps::ALL, to_the_end};
 /// A closed file's lease is kept this long, for the next job of a pipeline. It costs a writer a recall, and the rank memory.
 const KEPT_IDLE: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(super) struct Lease {
     /// The file's version when the lease was last granted.
+    #[serde(skip_serializing_if = "is_default")]
     version: Option<u64>,
     /// The client's count of losses when the pages were last checked. They may have bytes that were written and then lost.
+    #[serde(skip_serializing_if = "is_default")]
     pub losses: u64,
     /// The pages must go before anybody opens the file, whatever its version.
+    #[serde(skip_serializing_if = "is_default")]
     pub is_spoilt: bool,
     /// How often all or some of it has been given back.
+    #[serde(skip)]
     pub releases: u64,
     /// When the file last lost it while it had readers.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     pub recalled_at: Option<Instant>,
     /// It keeps other nodes' changes from coming between the parts of an append, so a recall must wait for the file's lock.
+    #[serde(skip)]
     guards_appends: bool,
+    #[serde(skip)]
     is_fence_awaited: bool,
     /// A touch has the file's lock, and will bring the next size.
+    #[serde(skip)]
     may_release_size: bool,
+    #[serde(skip)]
     is_release_planned: bool,
     /// The recalls whose changes have been let past pages that have yet to go.
+    #[serde(skip)]
     pub passed: u32,
+    #[serde(skip)]
     pub recalls_heard: u64,
     /// Since it was last granted.
+    #[serde(skip)]
     pub ranges_recalled: usize,
     /// For one task at a time to take it or give it back.
+    #[serde(skip)]
     turns: Option<Arc<Mutex<()>>>,
+}
+
+impl Lease {
+    pub fn is_at_rest(&self) -> bool {
+        !self.guards_appends
+            && self.passed == 0
+            && self.turns.as_ref().is_none_or(|turns| turns.try_lock().is_ok())
+    }
 }
 
 pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::UnboundedReceiver<PageNews>) {
@@ -222,15 +246,27 @@ impl Pages {
             return;
         }
         if self.cache.client.are_pages_recalled(file) {
-            if self.with(|state| state.lease.guards_appends) {
-                self.with(|state| state.lease.is_fence_awaited = true);
-                tokio::select! {
-                    _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)) => {}
-                    () = self.until(|state| (!state.lease.guards_appends).then_some(())) => {}
-                }
-                self.with(|state| state.lease.is_fence_awaited = false);
-            }
+            self.outwait_guarded_append().await;
             self.give_up_in_time(turn, file).await;
+        }
+    }
+
+    async fn outwait_guarded_append(&self) {
+        if self.with(|state| state.lease.guards_appends) {
+            self.with(|state| state.lease.is_fence_awaited = true);
+            tokio::select! {
+                _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)) => {}
+                () = self.until(|state| (!state.lease.guards_appends).then_some(())) => {}
+            }
+            self.with(|state| state.lease.is_fence_awaited = false);
+        }
+    }
+
+    /// A lease that guards an append would not outlast a successor's new connection.
+    pub async fn stop_guarding_appends(&self) {
+        if self.with(|state| state.lease.guards_appends) {
+            let _turn = self.turn().await;
+            self.outwait_guarded_append().await;
         }
     }
 

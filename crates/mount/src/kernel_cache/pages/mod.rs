@@ -47,6 +47,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::saving::is_default;
 use rankfs_client::{
     Client,
     file::{Access, Files},
@@ -54,12 +55,17 @@ use rankfs_client::{
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Handle, Ino, probe::Breach};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 pub(super) use self::originals::Originals;
 use self::{fills::Fills, grace::Grace, lease::Lease, size::Size, writes::Writes};
-pub use self::{originals::DROPS_WAIT_FOR_WRITE_BACKS, writes::Placement};
+pub use self::{
+    originals::{DROPS_WAIT_FOR_WRITE_BACKS, SpillFile},
+    writes::Placement,
+};
 use super::Kernel;
+use crate::succession::Parts;
 
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
 pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
@@ -86,29 +92,44 @@ pub struct Pages {
     id: INodeNo,
 }
 
+/// A successor counts the openings anew. All else that it is not given matters only while a request or a recall is open.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct State {
     /// Tells it from the state of the same file before the kernel last forgot that.
+    #[serde(skip, default = "next_serial")]
     serial: u64,
     /// Open file descriptions, each from the start of its `open`.
+    #[serde(skip)]
     openings: u32,
     /// Those that can read, and so map.
+    #[serde(skip)]
     readers: u32,
     /// Those of them that write through the cache.
+    #[serde(skip)]
     cached_writers: u32,
     /// The openings that can write and lack `O_APPEND`.
+    #[serde(skip)]
     placing_writers: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
     may_have_pages: bool,
     /// The lowest offset from which a page may have zeros that stand for no bytes.
+    #[serde(default, skip_serializing_if = "is_default")]
     padding: Option<u64>,
     /// Those zeros are in the place of bytes that the file had already.
+    #[serde(default, skip_serializing_if = "is_default")]
     is_padding_stale: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     grace: Grace,
     lease: Lease,
+    #[serde(skip)]
     renewals: Renewals,
     size: Size,
+    #[serde(skip)]
     fills: Fills,
     writes: Writes,
     /// Wakes whoever waits for any of this to change.
+    #[serde(skip)]
     changed: Option<Arc<Notify>>,
 }
 
@@ -161,6 +182,16 @@ impl PageCache {
         self.refuses_stores.load(Relaxed)
     }
 
+    /// It comes after the open files.
+    pub fn pass(self: &Arc<Self>, parts: &mut Parts) {
+        let PageCache { storing, refuses_stores, kernel, client: _, files: _, runtime: _ } = &**self;
+        parts.flag("refuses stores", refuses_stores);
+        parts.table("storing", storing);
+        if parts.is_loading() {
+            kernel.originals.table.lock().forget_closed_files();
+        }
+    }
+
     pub fn of(self: &Arc<Self>, id: INodeNo) -> Pages {
         Pages { cache: self.clone(), id }
     }
@@ -199,13 +230,28 @@ impl Pages {
         opening
     }
 
+    /// For one that a predecessor has made.
+    pub fn resume_opening(&self, flags: i32, is_direct: bool) -> Opening {
+        let mut opening = self.count_opening(flags, is_direct, false);
+        opening._guards.extend(self.count_cached_writer(flags, is_direct));
+        opening
+    }
+
+    /// Whether no sweep, recall or change of the size is under way.
+    pub fn is_at_rest(&self) -> bool {
+        !self.with(|state| state.fills.holds > 0 || !state.lease.is_at_rest() || !state.size.is_at_rest())
+    }
+
     fn begin_opening(&self, flags: i32) -> Opening {
+        self.count_opening(flags, self.goes_round_cache(flags), true)
+    }
+
+    fn count_opening(&self, flags: i32, is_direct: bool, is_new: bool) -> Opening {
         let (access, mut guards) = (Access::from_flags(flags), Vec::new());
-        let is_direct = self.goes_round_cache(flags);
         if access.read {
             self.with(|state| {
                 state.readers += 1;
-                if state.readers == 1 {
+                if is_new && state.readers == 1 {
                     state.size.begin_watching();
                     state.grace = Grace::new(state.padding);
                 }
@@ -219,7 +265,7 @@ impl Pages {
         }
         if access.read && access.write && (!is_direct || self.kernel().maps_direct_files()) {
             let is_first = self.kernel().begin_keeping_originals(self.id);
-            self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
+            self.with(|state| state.lease.is_spoilt |= is_new && is_first && state.may_have_pages);
             guards.push(self.guard(|pages| {
                 pages.kernel().end_keeping_originals(pages.id);
                 pages.keep_within_bound();
@@ -338,12 +384,16 @@ impl Pages {
 /// Linux sets this among the flags when `execve` opens a program.
 pub const FMODE_EXEC: i32 = 0x20;
 
+fn next_serial() -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed) + 1
+}
+
 impl State {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> State {
-        static LAST_SERIAL: AtomicU64 = AtomicU64::new(0);
         State {
-            serial: LAST_SERIAL.fetch_add(1, Relaxed) + 1,
+            serial: next_serial(),
             openings: 0,
             readers: 0,
             cached_writers: 0,

@@ -11,11 +11,13 @@ use rankfs_proto::{
     Core, Errno,
     attr::{SET_GID, SET_UID},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_cache::Kernel;
 
 /// What a program gains by being run.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Privileges {
     uid: Option<u32>,
     gid: Option<u32>,
@@ -23,15 +25,20 @@ pub struct Privileges {
 }
 
 /// It runs for as long as this is kept.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PrivilegedProgram {
     pub version: u64,
     pub privileges: Privileges,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(in crate::kernel_cache) struct Programs {
     /// The kernel has been told of a set-id bit at some time.
     was_set_id: bool,
+    /// A successor has these from its open files.
+    #[serde(skip)]
     running: Vec<Weak<PrivilegedProgram>>,
 }
 
@@ -43,6 +50,10 @@ impl Privileges {
 }
 
 impl Programs {
+    pub fn is_blank(&self) -> bool {
+        !self.was_set_id
+    }
+
     pub fn note_mode(&mut self, mode: u16) {
         self.was_set_id |= mode & (SET_UID | SET_GID) != 0;
     }
@@ -65,6 +76,10 @@ impl Kernel {
             known.programs.running.extend(program.as_ref().map(Arc::downgrade));
         });
         Ok(program)
+    }
+
+    pub fn resume_program(&self, id: INodeNo, program: &Arc<PrivilegedProgram>) {
+        self.inodes.with(id, |known| known.programs.running.push(Arc::downgrade(program)));
     }
 
     pub fn privileged_programs(&self, id: INodeNo) -> Vec<Arc<PrivilegedProgram>> {

@@ -14,8 +14,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rankfs_client::saving::is_default;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Errno, load::Thread, probe::Breach};
+use serde::{Deserialize, Serialize};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
@@ -38,6 +40,8 @@ const LOOK_UPS_TO_LOWER: u32 = 32;
 /// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
 const PATIENCE_IN_A_TRUNCATION: Duration = Duration::from_millis(50);
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Size {
     /// Bounds on the kernel's size.
     least: u64,
@@ -47,23 +51,33 @@ pub(super) struct Size {
     /// While the file has readers: the size that the kernel has or is about to have, beyond which no page has a byte.
     pub end: u64,
     /// The last call that changes the kernel's size once it has its answer, until that is known to have ended.
+    #[serde(default, skip_serializing_if = "is_default")]
     unfinished: Option<Unfinished>,
     /// Rises when a `setattr` is answered. A size that was read before must not be given to the kernel after.
+    #[serde(skip)]
     epoch: u64,
     /// Requests that may be about to lower the size. At most one, since they hold the file's lock.
+    #[serde(skip)]
     truncations: u32,
     /// Those of them that are a program's.
+    #[serde(skip)]
     pub own_truncations: u32,
     /// How often it has been left too large, since the helper was late or had no way.
+    #[serde(skip)]
     late_lowerings: u64,
     /// Notices that have yet to raise it.
+    #[serde(skip)]
     raises: u32,
     /// The helper's look-ups that are lowering it. The kernel then puts zeros beyond that size, once it has the pages' locks.
+    #[serde(skip)]
     cuts: u32,
     /// The helper cannot touch the file, so there is no other way than to let an answer lower the size.
+    #[serde(default, skip_serializing_if = "is_default")]
     is_lowered_by_look_ups: bool,
 }
 
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Unfinished {
     thread: u32,
     /// What it was answered with.
@@ -71,6 +85,7 @@ struct Unfinished {
     effect: Effect,
 }
 
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Effect {
     /// A write's end, and before it the least size that the kernel has been offered since. It may take the two in either order.
     Reaches(RangeInclusive<u64>),
@@ -632,6 +647,10 @@ impl Size {
             cuts: 0,
             is_lowered_by_look_ups: false,
         }
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        [self.truncations, self.raises, self.cuts] == [0; 3]
     }
 
     /// For the file's first reader.

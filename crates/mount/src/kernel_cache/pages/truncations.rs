@@ -6,6 +6,7 @@
 //! few other changes, so each of those uses the *look* up.
 
 use rankfs_fuse::INodeNo;
+use serde::{Deserialize, Serialize};
 
 use crate::kernel_cache::Kernel;
 
@@ -13,7 +14,7 @@ use crate::kernel_cache::Kernel;
 const MAX_THREADS: usize = 4096;
 
 /// The threads that have looked, and have yet to ask for their change.
-#[derive(Default)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::kernel_cache) struct Truncations(Vec<u32>);
 
 impl Kernel {

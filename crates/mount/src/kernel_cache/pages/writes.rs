@@ -18,8 +18,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::time::RECALL_PATIENCE;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{
@@ -35,23 +37,34 @@ const LOOKS_AT_A_WRITE_BACK: u32 = 4;
 /// For a thread to run and unlock the page that it has been sent.
 const PATIENCE_WITH_A_READER: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(super) struct Writes {
     /// Whether a write through the cache is waiting for its answer, and its last page, if that may be locked.
+    #[serde(skip)]
     is_in_cache: bool,
+    #[serde(skip)]
     pub last_page: Option<Range<u64>>,
     /// Until then that page may instead be locked for a fill that has been answered, and whose thread has yet to run.
+    #[serde(skip)]
     pub reader_may_hold_until: Option<Instant>,
     /// Covers the fills since the last such write.
+    #[serde(skip_serializing_if = "is_default")]
     filled: Option<Range<u64>>,
     /// The kernel looks for capabilities just before it copies a write's bytes. This is the thread of the last look, and covers
     /// the fills since.
+    #[serde(skip_serializing_if = "is_default")]
     filled_since_look: Option<(u32, Option<Range<u64>>)>,
     /// When the file was last changed here, unless it has been flushed since.
+    #[serde(skip_serializing_if = "is_default", with = "ages")]
     pub unflushed_at: Option<Instant>,
+    #[serde(skip)]
     pub write_backs: WriteBacks,
+    #[serde(skip)]
     pub trickle: Trickle,
+    #[serde(skip)]
     slow_write_backs: u32,
+    #[serde(skip)]
     ended_write_backs: u64,
 }
 

@@ -13,10 +13,13 @@ use std::{
 };
 
 use parking_lot::RwLock;
+use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Errno, Name};
+use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
 
+use crate::succession::{Chore, Parts};
 use crate::{
     callers::{self, Stack},
     kernel_cache::{Found, Node, alias_of},
@@ -38,7 +41,8 @@ pub struct BoundEntries {
     moved: Notify,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct BoundEntry {
     file: INodeNo,
     left: Place,
@@ -47,10 +51,11 @@ struct BoundEntry {
     /// What is mounted there is not the file itself, so a call that gets so far makes no further request.
     is_covered: bool,
     state: State,
+    #[serde(with = "ages")]
     changed_at: Instant,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum State {
     /// At its old name, or parked.
     Stranded,
@@ -63,6 +68,11 @@ enum State {
 }
 
 impl BoundEntries {
+    pub fn pass(&self, parts: &mut Parts) {
+        let BoundEntries { all, moved: _ } = self;
+        parts.pass("bound entries", || all.read().clone(), |saved| *all.write() = saved);
+    }
+
     pub fn is_awaited_by(&self, thread: u32) -> bool {
         self.find(|it| matches!(&it.state, State::Moving { awaited_by, .. } if awaited_by.contains(&thread)))
             .is_some()
@@ -137,7 +147,7 @@ impl Shared {
         }
         entry.state = State::Moving { to: to.clone(), awaited_by: vec![waiter] };
         let (mount, from) = (self.clone(), entry.at.clone());
-        tokio::spawn(async move {
+        Chore::spawn(async move {
             let has_moved = mount.rename_entry(&from, &to).await;
             if let Some(entry) = mount.bound_entries.all.write().iter_mut().rfind(is_it) {
                 entry.changed_at = Instant::now();

@@ -14,11 +14,13 @@ use rankfs_client::file::{Access, Job};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Ino, lock::HOLDERS_TIME, time::EVICT_AFTER};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
+use super::shared_memory::SavedUse;
 use super::{
     Closers,
     shared_memory::MemoryUse,
@@ -77,6 +79,41 @@ impl Locking {
             mapper: (access.read && access.write).then(|| opener.process()),
             version: None,
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(in crate::live) struct SavedLocking {
+    opener_thread: u32,
+    opener_uid: u32,
+    closers: Closers,
+    memory: SavedUse,
+    is_writable: bool,
+    mapper: Option<Process>,
+    version: Option<u64>,
+}
+
+impl Locking {
+    pub fn save(&self) -> SavedLocking {
+        let &Locking {
+            opener_thread,
+            opener_uid,
+            ref closers,
+            ref memory,
+            is_writable,
+            ref mapper,
+            version,
+            job: _,
+        } = self;
+        let (closers, memory, mapper) = (closers.lock().clone(), memory.save(), mapper.clone());
+        SavedLocking { opener_thread, opener_uid, closers, memory, is_writable, mapper, version }
+    }
+
+    pub fn resume(saved: SavedLocking) -> Locking {
+        let SavedLocking { opener_thread, opener_uid, closers, memory, is_writable, mapper, version } = saved;
+        let (closers, memory, job) = (closers.into(), MemoryUse::resume(memory), JobWatch::default());
+        Locking { opener_thread, opener_uid, closers, memory, job, is_writable, mapper, version }
     }
 }
 

@@ -14,14 +14,17 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::saving::ages;
 use rankfs_fuse::FileHandle;
 use rankfs_proto::{
     Ino,
     lock::{FileLock, LockFamily},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::callers::{self, Known, UNSEEN, Unknown};
+use crate::succession::Parts;
 
 /// How long a thread's number is trusted to mean the same thread.
 const LINEAGE_KEPT: Duration = Duration::from_secs(1);
@@ -30,14 +33,16 @@ const MAX_ANCESTORS: usize = 64;
 const MAX_DEPARTED: usize = 256;
 
 /// A process, as it was when it made a call.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Process {
     pub uid: u32,
     /// Itself, and then its ancestors. Empty if the mount cannot see it.
     lineage: Arc<[Generation]>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Generation {
     id: u32,
     group: u32,
@@ -134,7 +139,8 @@ pub fn members(holders: &[Process]) -> Known<FxHashSet<u32>> {
 }
 
 /// One owner's locks through one opening.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Tenure {
     pub opening: FileHandle,
     /// It names the owner and the family.
@@ -146,8 +152,10 @@ pub struct Tenure {
     /// Holders that have exited, and whose numbers strangers may get.
     departed: Vec<Process>,
     /// When the owner last went from having no lock to asking for one.
+    #[serde(with = "ages")]
     pub since: Instant,
     /// When a descriptor of the opening was last closed, if that may have been its last.
+    #[serde(with = "ages")]
     pub closed_at: Option<Instant>,
 }
 
@@ -190,7 +198,8 @@ pub struct Closer {
 }
 
 /// One process's writes through one opening, since the file was last flushed.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Writing {
     pub file: Ino,
     pub opening: FileHandle,
@@ -198,6 +207,7 @@ pub struct Writing {
     /// They are stores through a mapping, which the store has refused. `writer` has only opened the file, and any of its
     /// descendants may have made them.
     pub are_stores: bool,
+    #[serde(with = "ages")]
     pub last_at: Instant,
 }
 
@@ -221,6 +231,12 @@ struct Lineages {
 }
 
 impl Jobs {
+    pub fn pass(&self, parts: &mut Parts) {
+        let Jobs { tenures, writings, lineages: _ } = self;
+        parts.table("tenures", tenures);
+        parts.table("writings", writings);
+    }
+
     /// One that cannot be looked at just now is like one that the mount cannot see.
     pub fn process(&self, thread: u32, uid: u32) -> Process {
         self.look_at(thread, uid).unwrap_or_else(|_| Process { uid, lineage: Arc::default() })

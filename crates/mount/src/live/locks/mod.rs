@@ -15,6 +15,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rankfs_client::saving::ages;
 use rankfs_client::{file::Job, machine::LockNews};
 use rankfs_fuse::{FileHandle, RequestId};
 use rankfs_proto::{
@@ -22,6 +23,7 @@ use rankfs_proto::{
     lock::{FileLock, LockFamily, LockMode, WaitMark},
 };
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use self::{
@@ -29,6 +31,7 @@ use self::{
     handover::{Leaving, Tenures},
 };
 use super::OpenFile;
+use crate::succession::Parts;
 use crate::{
     callers, convert,
     fuse::readers::spawn_blocking,
@@ -49,6 +52,8 @@ pub enum Locked {
     Interrupted,
     /// Its owner would wait for one that waits for it.
     Deadlock,
+    /// The mount is being replaced, and the wait is to begin again from these bytes of its request.
+    PutAside(Vec<u8>),
 }
 
 /// The requests that wait for a lock.
@@ -59,15 +64,20 @@ pub struct LockWaits {
     interrupted: Mutex<FxHashMap<u32, Interrupted>>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Interrupted {
     wanted: (FileHandle, FileLock),
     age: Age,
+    #[serde(with = "ages")]
     at: Instant,
 }
 
 /// What a wait keeps when it is repeated, or a job with an interval timer would never be first in a queue or find a circle.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Age {
+    #[serde(with = "ages")]
     began: Instant,
     mark: WaitMark,
 }
@@ -82,6 +92,11 @@ struct Waiter {
 }
 
 impl LockWaits {
+    pub fn pass(&self, parts: &mut Parts) {
+        let LockWaits { interrupted, open: _ } = self;
+        parts.table("interrupted waits", interrupted);
+    }
+
     /// False if the request is not among them, or not yet.
     pub fn interrupt(&self, request: RequestId) -> bool {
         self.open.lock().get_mut(&request).map(|waiter| waiter.is_interrupted = true).is_some()
@@ -200,18 +215,24 @@ impl Call {
         Ok(found.map(|it| if open.file.is_held_here(it) { it } else { FileLock { pid: 0, ..it } }))
     }
 
-    /// With `waiting`, it waits until it has the lock or that request is interrupted.
-    pub async fn lock(self, file: FileHandle, lock: FileLock, waiting: Option<RequestId>) -> Result<Locked> {
+    /// With `waiting`, it waits until it has the lock or that request is interrupted. The request comes with its bytes.
+    pub async fn lock(
+        self,
+        file: FileHandle,
+        lock: FileLock,
+        waiting: Option<(RequestId, Vec<u8>)>,
+    ) -> Result<Locked> {
         let open = self.mount.open_files.get(file)?;
         if lock.mode != LockMode::Unlock {
             self.note_locking(file, &open, lock);
         }
         let job = self.leaving(&open, |it| (it.lock.family, it.lock.owner) == (lock.family, lock.owner));
         let joining = self.admit_to_memory(&open, &job, lock, waiting.is_some()).await?;
-        if let Some(request) = waiting {
+        if let Some((request, bytes)) = waiting {
             let wait = self.mount.lock_waits.begin(request, open.clone(), lock);
             let age = self.mount.lock_waits.age_of(self.pid, (file, lock));
-            let gives_up = || wait.with(|it| it.is_interrupted || it.is_in_circle);
+            let gives_up =
+                || wait.with(|it| it.is_interrupted || it.is_in_circle) || self.mount.gate().is_closed();
             let outcome = tokio::select! {
                 biased;
                 outcome = open.file.lock_for(&job, lock, age.began.into(), gives_up) => outcome,
@@ -221,7 +242,11 @@ impl Call {
                 Err(Errno::Again) if wait.with(|it| it.is_in_circle) => return Ok(Locked::Deadlock),
                 Err(Errno::Again) => {
                     self.mount.lock_waits.note_interrupted(self.pid, (file, lock), age);
-                    return Ok(Locked::Interrupted);
+                    return Ok(if wait.with(|it| it.is_interrupted) {
+                        Locked::Interrupted
+                    } else {
+                        Locked::PutAside(bytes)
+                    });
                 }
                 outcome => outcome?,
             }
@@ -357,7 +382,7 @@ impl Call {
 }
 
 /// The owners that have closed a descriptor of one opening.
-#[derive(Default)]
+#[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct Closers(Vec<u64>);
 
 impl Closers {

@@ -7,6 +7,7 @@ use rankfs_client::{Client, Receipt, Step, machine::Loan};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Core, Name, access::EXECUTE};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::walks::Walk;
 use crate::kernel_cache::Kernel;
@@ -104,9 +105,7 @@ impl Book {
             {
                 return false;
             }
-            self.by_directory.entry(place.0).or_default().push(id);
-            self.by_name.insert((place.1.clone(), id.0));
-            self.names.insert(id, LentName { place, loan, is_being_recalled: false });
+            self.enter(id, place, loan);
         }
         self.on_their_way.insert(thread, id);
         true
@@ -231,5 +230,52 @@ impl Book {
     pub fn has_name(&self, (dir, name): &(INodeNo, Name)) -> bool {
         let mut ids = self.by_name.range((name.clone(), 0)..=(name.clone(), u64::MAX));
         ids.any(|&(_, id)| self.names[&INodeNo(id)].place.0 == *dir)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SavedBook {
+    names: Vec<(INodeNo, (INodeNo, Name), Loan)>,
+    on_their_way: FxHashMap<u32, INodeNo>,
+    walks: FxHashMap<u32, Walk>,
+    is_closed: bool,
+}
+
+impl Book {
+    pub fn is_recalling_any(&self) -> bool {
+        self.in_doubt.values().flatten().any(|id| self.names[id].is_being_recalled)
+    }
+
+    pub fn save(&self) -> SavedBook {
+        let Book {
+            names,
+            on_their_way,
+            walks,
+            is_closed,
+            client: _,
+            kernel: _,
+            by_name: _,
+            by_directory: _,
+            in_doubt: _,
+            look_ups: _,
+        } = self;
+        let names = names.iter().map(|(&id, lent)| (id, lent.place.clone(), lent.loan.clone())).collect();
+        SavedBook { names, on_their_way: on_their_way.clone(), walks: walks.clone(), is_closed: *is_closed }
+    }
+
+    /// The kernel still has the names. Each is in doubt, since the successor's cache vouches for none.
+    pub fn resume(&mut self, SavedBook { names, on_their_way, walks, is_closed }: SavedBook) {
+        (self.on_their_way, self.walks, self.is_closed) = (on_their_way, walks, is_closed);
+        for (id, place, loan) in names {
+            self.enter(id, place, loan);
+            self.doubt(id);
+        }
+    }
+
+    fn enter(&mut self, id: INodeNo, place: (INodeNo, Name), loan: Loan) {
+        self.by_directory.entry(place.0).or_default().push(id);
+        self.by_name.insert((place.1.clone(), id.0));
+        self.names.insert(id, LentName { place, loan, is_being_recalled: false });
     }
 }

@@ -25,6 +25,7 @@ use tokio::{sync::Notify, time::timeout};
 
 use self::{book::Book, recall::Errand};
 use crate::kernel_cache::Kernel;
+use crate::succession::Parts;
 
 /// Mostly a lease has only lapsed, and asking is far cheaper than a recall. But the caller may have no need of that rank.
 const PATIENCE_WITH_A_RANK: Duration = Duration::from_millis(20);
@@ -52,6 +53,22 @@ impl Loans {
     /// For any answer after which a walk goes on, so that it meets nothing that is older than that answer.
     pub fn review(&self) -> Receipt {
         self.book.lock().review()
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        !self.book.lock().is_recalling_any()
+    }
+
+    pub fn pass(self: &Arc<Self>, parts: &mut Parts) {
+        parts.pass(
+            "loans",
+            || self.book.lock().save(),
+            |saved| {
+                let mut book = self.book.lock();
+                book.resume(saved);
+                book.walks.keys().for_each(|&thread| drop(tokio::spawn(self.clone().await_end(thread))));
+            },
+        );
     }
 
     fn reviewed(&self) -> MutexGuard<'_, Book> {

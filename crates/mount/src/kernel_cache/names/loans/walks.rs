@@ -11,6 +11,7 @@ use std::{sync::Arc, time::Duration};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Caller, Errno, Name};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Loans;
@@ -20,6 +21,8 @@ use crate::callers::{self, Purpose, UNSEEN};
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const MAX_CHECKED: usize = 16_384;
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Walk {
     purpose: Purpose,
     pub privileged: Option<Caller>,
@@ -95,7 +98,7 @@ impl Loans {
         Err(Errno::Stale)
     }
 
-    async fn await_end(self: Arc<Self>, thread: u32) {
+    pub(super) async fn await_end(self: Arc<Self>, thread: u32) {
         let latest = |walk: &Walk| (walk.call.clone(), walk.serial);
         loop {
             sleep(LOOK_EVERY).await;

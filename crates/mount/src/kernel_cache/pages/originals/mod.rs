@@ -19,12 +19,11 @@ use parking_lot::Mutex;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::Errno;
 
-use self::{
-    spill::SpillFile,
-    table::{Bounds, MANY_PAGES},
-};
+pub use self::spill::SpillFile;
+use self::table::{Bounds, MANY_PAGES};
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, sweeps::page_bytes};
 use crate::kernel_cache::release;
+use crate::succession::Table;
 
 const BOUNDS: Bounds = Bounds { young: 256 << 20, old: 64 << 20, batch: 8 << 20 };
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
@@ -34,7 +33,7 @@ pub static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| release
 
 pub struct Originals {
     pub(super) table: Mutex<table::Originals>,
-    spill: SpillFile,
+    pub spill: SpillFile,
 }
 
 /// The write-backs in a row that have been of one page, each beyond the last.
@@ -47,11 +46,16 @@ pub(super) struct Trickle {
 }
 
 impl Originals {
-    pub fn new() -> Originals {
-        Originals {
-            table: table::Originals::new(page_bytes() as usize, BOUNDS).into(),
-            spill: SpillFile::open(),
-        }
+    pub fn as_table(&self) -> &dyn Table {
+        &self.table
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        !self.table.lock().is_spilling()
+    }
+
+    pub fn new(spill: SpillFile) -> Originals {
+        Originals { table: table::Originals::new(page_bytes() as usize, BOUNDS).into(), spill }
     }
 }
 

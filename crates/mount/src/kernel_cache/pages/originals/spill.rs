@@ -12,7 +12,7 @@ use super::{
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// None if no directory would take it.
-pub struct SpillFile(Option<(PathBuf, File)>);
+pub struct SpillFile(pub Option<(PathBuf, File)>);
 
 impl SpillFile {
     /// It must come before the file system is mounted: a process that has a file open on its own mount cannot exit.

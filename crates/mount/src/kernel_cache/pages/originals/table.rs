@@ -13,6 +13,7 @@ use std::{
 
 use rankfs_fuse::INodeNo;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 /// For each page that is to be evicted, this many of those that have stayed are looked for again.
 const LOOKS_PER_EVICTION: usize = 4;
@@ -30,7 +31,8 @@ pub trait Spill {
 }
 
 /// In bytes of memory.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Bounds {
     pub young: usize,
     /// Old ones are spilled beyond this. Beyond twice as much their files' jobs wait, and beyond four times all do.
@@ -39,6 +41,8 @@ pub struct Bounds {
     pub batch: usize,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Originals {
     page_bytes: u64,
     bounds: Bounds,
@@ -50,10 +54,12 @@ pub struct Originals {
     /// Only those in memory.
     old: Queue,
     slots: Slots,
+    #[serde(skip)]
     is_spilling: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Queue {
     /// By serial number, each one's file and page number.
     pages: BTreeMap<u64, (INodeNo, u64)>,
@@ -61,7 +67,8 @@ struct Queue {
 }
 
 /// The spill's room, in pieces for one window each.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Slots {
     count: u64,
     free: Vec<u64>,
@@ -70,8 +77,10 @@ struct Slots {
 }
 
 /// A file that is open for reading and writing.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Mappable {
+    #[serde(skip)]
     openings: u32,
     /// By page number.
     in_memory: BTreeMap<u64, Original>,
@@ -80,14 +89,17 @@ struct Mappable {
     /// The old pages whose eviction has yet to be tried.
     due: PageSet,
     /// Those of the present round that the kernel has not been given again since it began.
+    #[serde(skip)]
     tried: PageSet,
     /// The window at which the next look for pages that have stayed begins.
     next_look: u64,
+    #[serde(skip)]
     is_evicting: bool,
 }
 
 /// A run of pages with a bit for each, so that a mapping of any size takes next to no memory once it is spilled.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Window {
     old: u64,
     spilled: u64,
@@ -95,12 +107,15 @@ struct Window {
 }
 
 /// By window, a bit for each page.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct PageSet(BTreeMap<u64, u64>);
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Original {
     serial: u64,
     /// Without the zeros at its end. None if it has been lost to an error of the spill's.
+    #[serde(with = "page")]
     bytes: Option<Arc<[u8]>>,
 }
 
@@ -148,11 +163,26 @@ impl Originals {
         let Some(file) = self.files.get_mut(&id) else { return };
         file.openings -= 1;
         if file.openings == 0 {
-            let file = self.files.remove(&id).unwrap_or_default();
-            self.with_pages.remove(&id);
-            file.in_memory.values().for_each(|original| self.dequeue(original));
-            self.slots.used_up.extend(file.windows.values().filter_map(|window| window.slot));
+            self.forget_file(id);
         }
+    }
+
+    /// For a successor, once it has counted its openings. Its predecessor may have been about to release some others.
+    pub fn forget_closed_files(&mut self) {
+        let closed: Vec<_> =
+            self.files.iter().filter(|(_, it)| it.openings == 0).map(|(&id, _)| id).collect();
+        closed.into_iter().for_each(|id| self.forget_file(id));
+    }
+
+    fn forget_file(&mut self, id: INodeNo) {
+        let file = self.files.remove(&id).unwrap_or_default();
+        self.with_pages.remove(&id);
+        file.in_memory.values().for_each(|original| self.dequeue(original));
+        self.slots.used_up.extend(file.windows.values().filter_map(|window| window.slot));
+    }
+
+    pub fn is_spilling(&self) -> bool {
+        self.is_spilling
     }
 
     pub fn files_with_pages(&self) -> impl Iterator<Item = INodeNo> {
@@ -478,6 +508,21 @@ fn by_page(page_bytes: u64, offset: u64, bytes: &[u8]) -> impl Iterator<Item = (
     let (first, rest) = bytes.split_at(bytes.len().min(page_bytes as usize - skip));
     let parts = [(skip, first)].into_iter().chain(rest.chunks(page_bytes as usize).map(|part| (0, part)));
     (offset / page_bytes..).zip(parts).map(|(number, (skip, part))| (number, skip, part))
+}
+
+/// By itself, serde would write each byte as a number.
+mod page {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(page: &Option<Arc<[u8]>>, to: S) -> Result<S::Ok, S::Error> {
+        page.clone().map(bytes::Bytes::from_owner).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<[u8]>>, D::Error> {
+        Ok(Option::<&[u8]>::deserialize(from)?.map(Arc::from))
+    }
 }
 
 #[cfg(test)]

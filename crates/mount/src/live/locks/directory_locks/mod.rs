@@ -24,10 +24,12 @@ use parking_lot::Mutex;
 use rankfs_fuse::FileHandle;
 use rankfs_proto::{Caller, Errno, Handle, Ino, lock::LockMode};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use self::circles::{Waiter, Waits};
 use super::new_mark;
+use crate::succession::Parts;
 use crate::{
     callers::{self, Descriptor, Known, Look, UNSEEN, Unknown},
     live::{
@@ -81,6 +83,8 @@ pub struct Watched {
 /// The rank's lock on one directory. The kernel keeps this mount's jobs apart, so they share it.
 type RankLock = tokio::sync::Mutex<Option<Held>>;
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Held {
     opening: FileHandle,
     /// None until it has been granted.
@@ -100,6 +104,16 @@ struct Seen {
     is_kept: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedWatched {
+    dir: Handle,
+    opener: Process,
+    lister: Option<u32>,
+    descriptors: Vec<Descriptor>,
+    was_locked: bool,
+}
+
 impl Held {
     fn covers(&self, seen: &Seen) -> bool {
         self.mode == Some(seen.mode) && self.descriptors.contains(&seen.descriptor)
@@ -109,6 +123,29 @@ impl Held {
 impl DirectoryLocks {
     pub fn may_have_any(&self) -> bool {
         self.watchlist.has_any.load(SeqCst)
+    }
+
+    pub fn watch(
+        &self,
+        SavedWatched { dir, opener, lister, descriptors, was_locked }: SavedWatched,
+    ) -> Arc<Watched> {
+        let (descriptors, was_locked, list) = (descriptors.into(), was_locked.into(), self.watchlist.clone());
+        let watched = Arc::new(Watched { dir, opener, lister, descriptors, was_locked, list });
+        let mut entries = self.watchlist.entries.lock();
+        entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
+        self.watchlist.has_any.store(true, SeqCst);
+        watched
+    }
+
+    /// None while one is being taken or given up.
+    fn all_held(&self) -> Option<Vec<Held>> {
+        let copies: Vec<_> = self.copies.lock().values().filter_map(Weak::upgrade).collect();
+        let held: Option<Vec<_>> = copies.iter().map(|copy| Some(copy.try_lock().ok()?.clone())).collect();
+        Some(held?.into_iter().flatten().collect())
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.all_held().is_some()
     }
 
     fn watched(&self, heading: Heading) -> Vec<Arc<Watched>> {
@@ -152,6 +189,29 @@ impl DirectoryLocks {
 }
 
 impl Shared {
+    /// It comes after the open files.
+    pub fn pass_directory_locks(self: &Arc<Self>, parts: &mut Parts) {
+        // The open directories bring the first, and nobody waits while the mount is at rest.
+        let locks @ DirectoryLocks { watchlist: _, waits: _, copies: _ } = &self.directory_locks;
+        parts.pass(
+            "locked directories",
+            || locks.all_held().expect("it is at rest"),
+            |all: Vec<Held>| {
+                for held in all {
+                    let (opening, open) =
+                        (held.opening, self.open_files.get(held.opening).expect("it has been passed"));
+                    let (dir, caller) = (open.file.handle(), open.file.opener().clone());
+                    let copy = locks.copy_of(dir.ino);
+                    *copy.try_lock().expect("it is new") = Some(held);
+                    tokio::spawn(
+                        Call { mount: self.clone(), caller, pid: UNSEEN }
+                            .end_copy_in_time(dir, copy, opening),
+                    );
+                }
+            },
+        );
+    }
+
     /// Whether the caller's own job has a directory open that is watched. Other jobs' must not slow it down (bug H34).
     pub fn may_have_locked_a_directory(&self, caller: &Caller) -> bool {
         let locks = &self.directory_locks;
@@ -176,6 +236,12 @@ impl Watched {
     fn keys(&self) -> impl Iterator<Item = (Heading, usize)> {
         let headings = self.opener.own_ties().map(Heading::Opener).chain([Heading::Directory(self.dir.ino)]);
         headings.map(|heading| (heading, ptr::from_ref(self).addr()))
+    }
+
+    pub fn save(&self) -> SavedWatched {
+        let &Watched { dir, ref opener, lister, ref descriptors, was_locked: _, list: _ } = self;
+        let (opener, descriptors) = (opener.clone(), descriptors.lock().clone());
+        SavedWatched { dir, opener, lister, descriptors, was_locked: self.was_locked() }
     }
 
     pub fn was_locked(&self) -> bool {
@@ -250,14 +316,9 @@ impl Call {
         if lister.is_some() && !self.mount.directory_locks.has_room_for_a_listing(&self.process()) {
             return None;
         }
-        let (descriptors, was_locked) = Default::default();
-        let list = &self.mount.directory_locks.watchlist;
-        let opener = self.process();
-        let watched = Arc::new(Watched { dir, opener, lister, descriptors, was_locked, list: list.clone() });
-        let mut entries = list.entries.lock();
-        entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
-        list.has_any.store(true, SeqCst);
-        Some(watched)
+        let new =
+            SavedWatched { dir, opener: self.process(), lister, descriptors: Vec::new(), was_locked: false };
+        Some(self.mount.directory_locks.watch(new))
     }
 
     /// For before any request of a program's, but for a read into the cache. That keeps its pages locked, and the

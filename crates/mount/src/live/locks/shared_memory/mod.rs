@@ -26,10 +26,12 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_client::file::Job;
+use rankfs_client::saving::ages;
 use rankfs_proto::{
     Errno,
     lock::{FileLock, LockFamily, LockMode},
 };
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -68,6 +70,29 @@ pub(in crate::live) struct MemoryUse {
     probe: Mutex<Option<(&'static Protocol, Instant)>>,
     /// It stays a changer from then on, or a reader that came between two of its transactions would block the second.
     has_written: AtomicBool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(in crate::live) struct SavedUse {
+    /// A protocol is known by its presence byte.
+    #[serde(with = "ages")]
+    probe: Option<(u64, std::time::Instant)>,
+    has_written: bool,
+}
+
+impl MemoryUse {
+    pub fn save(&self) -> SavedUse {
+        let MemoryUse { probe, has_written } = self;
+        let probe = probe.lock().map(|(protocol, at)| (protocol.presence, at.into_std()));
+        SavedUse { probe, has_written: has_written.load(Relaxed) }
+    }
+
+    pub fn resume(SavedUse { probe, has_written }: SavedUse) -> MemoryUse {
+        let probe =
+            probe.map(|(presence, at)| (if presence == LMDB.presence { &LMDB } else { &SQLITE }, at.into()));
+        MemoryUse { probe: probe.into(), has_written: has_written.into() }
+    }
 }
 
 /// One request for a lock, by a process that has probed.

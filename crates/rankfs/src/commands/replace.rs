@@ -1,0 +1,29 @@
+//! `rankfs mount --replace`, which asks a mount to hand itself to this program.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_admin::output::say;
+use rankfs_mount::{Replaced, Wish};
+
+/// For how long a replacement may hold calls up.
+pub const USUAL_PAUSE_SECONDS: u64 = 2;
+/// A client that has been silent for 30 s must doubt its locks.
+pub const LONGEST_PAUSE_SECONDS: u64 = 20;
+
+/// With `unless_running`, a mount that runs this very program is left alone.
+pub fn run(path: &Path, seconds: u64, unless_running: bool) -> Result<()> {
+    ensure!(rankfs_mount::is_mounted(path), "rankfs is not mounted on {}", path.display());
+    let wish = Wish::for_this_program(Duration::from_secs(seconds), unless_running)
+        .context("cannot find this program")?;
+    let replaced = rankfs_mount::replace(&path.components().as_path().canonicalize()?, &wish);
+    if let Some(Replaced { process, build, pause }) =
+        replaced.with_context(|| format!("cannot replace the mount on {}", path.display()))?
+    {
+        let (path, pause) = (path.display(), pause.as_secs_f64());
+        say(format_args!(
+            "{path} is now served by rankfs {build}, as process {process}. Calls were held up for {pause:.3} s"
+        ))?;
+    }
+    Ok(())
+}
