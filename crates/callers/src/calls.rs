@@ -6,6 +6,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
+use crossbeam_utils::CachePadded;
 use libc::c_long;
 use parking_lot::Mutex;
 use rankfs_proto::probe::Breach;
@@ -21,7 +22,8 @@ const SLOTS: usize = 128;
 const YIELDS: u32 = 4;
 
 /// Open files of `/proc`, for a few threads. Opening one costs several times as much as reading it.
-static OPEN: [Mutex<Option<(u32, File)>>; SLOTS] = [const { Mutex::new(None) }; SLOTS];
+static OPEN: [CachePadded<Mutex<Option<(u32, File)>>>; SLOTS] =
+    [const { CachePadded::new(Mutex::new(None)) }; SLOTS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SystemCall {
@@ -47,7 +49,7 @@ impl SystemCall {
 
     /// The same, if a first look shows it.
     pub fn at_first_look(pid: u32) -> Known<SystemCall> {
-        SystemCall::of_a_caller(&line_if_asleep(pid).ok_or(Unknown::Hidden)?)
+        with_line_if_asleep(pid, SystemCall::of_a_caller).ok_or(Unknown::Hidden)?
     }
 
     pub(super) fn of_a_caller(line: &str) -> Known<SystemCall> {
@@ -56,10 +58,12 @@ impl SystemCall {
 
     /// A line has the number, any arguments, the stack pointer and the program counter.
     pub(super) fn parse(line: &str) -> Known<SystemCall> {
-        let mut words = line.split_whitespace();
+        let mut words = line.split_ascii_whitespace();
         let number = words.next().and_then(|number| number.parse().ok()).ok_or(Unknown::Hidden)?;
-        let values: Vec<_> = words.map_while(hexadecimal).collect();
-        match values.split_last_chunk() {
+        let mut values = [0; 8];
+        let count =
+            values.iter_mut().zip(words.map_while(hexadecimal)).map(|(to, value)| *to = value).count();
+        match values[..count].split_last_chunk() {
             Some((arguments, &[stack, place])) if stack != 0 && stack.max(place) > u32::MAX.into() => {
                 Ok(SystemCall { number, arguments: arguments.try_into().unwrap_or_default() })
             }
@@ -106,6 +110,10 @@ async fn line_once_asleep(pid: u32) -> Known<String> {
 }
 
 pub(super) fn line_if_asleep(pid: u32) -> Option<String> {
+    with_line_if_asleep(pid, str::to_owned)
+}
+
+fn with_line_if_asleep<T>(pid: u32, take: impl FnOnce(&str) -> T) -> Option<T> {
     let (mut slot, mut line) = (OPEN[pid as usize % SLOTS].try_lock().filter(|_| pid != UNSEEN)?, [0; 256]);
     let file = match slot.take().filter(|(owner, _)| *owner == pid) {
         Some((_, file)) => file,
@@ -115,7 +123,7 @@ pub(super) fn line_if_asleep(pid: u32) -> Option<String> {
         let length = file.read_at(&mut line, 0).ok()?;
         if !line.starts_with(b"running") {
             *slot = Some((pid, file));
-            return Some(str::from_utf8(&line[..length]).ok()?.to_owned());
+            return str::from_utf8(&line[..length]).ok().map(take);
         }
         std::thread::yield_now();
     }

@@ -4,8 +4,10 @@
 
 use std::{
     fs::{self, File},
+    future::pending,
     io::{self, Read},
     os::fd::{AsRawFd, OwnedFd},
+    panic::resume_unwind,
     path::PathBuf,
     sync::{LazyLock, OnceLock},
     time::Duration,
@@ -16,6 +18,7 @@ use nix::{
     unistd::{Pid, getpgid},
 };
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+use tokio::task::{JoinError, JoinHandle};
 
 /// The number of every thread that is in a namespace which the mount cannot see.
 pub const UNSEEN: u32 = 0;
@@ -79,19 +82,28 @@ pub(super) async fn read_aside(pid: u32, file: &'static str) -> Known<String> {
     aside(move || read(pid, file)).await
 }
 
-static BEFORE_SPAWNING: OnceLock<fn()> = OnceLock::new();
+static MUST_NOT_SPAWN: OnceLock<fn() -> bool> = OnceLock::new();
 
-/// A new thread inherits its starter's scheduling class and cores. So `prepare` is run on any thread that may start one.
-pub fn before_spawning(prepare: fn()) {
-    BEFORE_SPAWNING.get_or_init(|| prepare);
+/// A new thread inherits its starter's scheduling class, cores and cgroup. So none is started by a thread on which this is true.
+pub fn never_spawn_if(is_unfit: fn() -> bool) {
+    MUST_NOT_SPAWN.get_or_init(|| is_unfit);
 }
 
+/// Runs work that may block on a thread that serves no requests.
 #[allow(clippy::disallowed_methods, reason = "this is the replacement")]
-pub(super) fn spawn_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> tokio::task::JoinHandle<T> {
-    BEFORE_SPAWNING.get().inspect(|prepare| prepare());
-    tokio::task::spawn_blocking(work)
+pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    if !MUST_NOT_SPAWN.get().is_some_and(|is_unfit| is_unfit()) {
+        return tokio::task::spawn_blocking(work);
+    }
+    // That may start a thread, so it is left to the runtime's.
+    tokio::spawn(async {
+        match tokio::task::spawn_blocking(work).await.map_err(JoinError::try_into_panic) {
+            Ok(value) => value,
+            Err(Ok(panic)) => resume_unwind(panic),
+            // The runtime is shutting down, and drops this task too.
+            Err(Err(_)) => pending().await,
+        }
+    })
 }
 
 /// For a look that may block.

@@ -35,7 +35,7 @@ mod stacks;
 mod states;
 mod transfers;
 
-use self::files::{field, numbers_in, path, read, read_aside, spawn_blocking};
+use self::files::{field, numbers_in, path, read, read_aside};
 pub use self::{
     calls::{SystemCall, waiting_call},
     checks::{Check, overrides_every_mode},
@@ -45,8 +45,8 @@ pub use self::{
         living_thread, mappings_of_program, only_awaits_its_child, open_files, threads, uses_of,
     },
     files::{
-        Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, before_spawning, exists, find_own_proc,
-        unless_stuck,
+        Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, never_spawn_if,
+        spawn_blocking, unless_stuck,
     },
     identity::{
         IdMap, Membership, OWN_UIDS, group_of, id_map, is_a_thread_of, is_named, may_override_modes,

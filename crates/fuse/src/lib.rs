@@ -26,7 +26,7 @@ pub use filesystem::Filesystem;
 pub use gate::Gate;
 pub use mounting::{Config, MountOption, mount, mount_on_block_device, open_device};
 pub use notices::Notifier;
-pub use readers::{Arrivals, Readers, Staffing, leave_core};
+pub use readers::{Arrivals, Readers, Staffing, enter_root_cgroup, is_poller, leave_core};
 pub use replies::*;
 pub use request::{Opcode, Request};
 pub use session::Session;

@@ -219,6 +219,37 @@ fn is_any_poller_in_the_idle_class() -> bool {
     threads(&["poller"]).iter().any(|task| stat_field(task, 41) == Some(libc::SCHED_IDLE.to_string()))
 }
 
+fn is_any_poller_in_the_idle_group() -> bool {
+    let is_in = |task: &PathBuf| {
+        fs::read_to_string(task.join("cgroup")).is_ok_and(|it| it.contains(":/fuse-pollers"))
+    };
+    threads(&["poller"]).iter().any(is_in)
+}
+
+/// None unless this process is in the root cgroup of version 1, and may make another.
+fn idle_flag_of_group() -> Option<PathBuf> {
+    let root = Path::new("/sys/fs/cgroup/cpu");
+    let is_in_root = fs::read_to_string("/proc/self/cgroup").unwrap().contains(":cpu:/\n");
+    let is_usable = rustix::fs::access(root.join("cpu.idle"), rustix::fs::Access::WRITE_OK).is_ok();
+    (is_in_root && is_usable).then(|| root.join("fuse-pollers/cpu.idle"))
+}
+
+#[test]
+fn pollers_at_work_are_in_the_idle_group_which_gives_way_to_nobody_while_one_is_stuck() {
+    let served = Served::start();
+    let Some(flag) = idle_flag_of_group().filter(|_| served.call_until_pollers_serve()) else { return };
+    eventually("a poller is in the group", || served.size(7) == Ok(7) && is_any_poller_in_the_idle_group());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while served.size("blocks-a-poller") == Err(Errno::ENOENT) && !served.toy.may_go_on.load(SeqCst) {
+            }
+        });
+        eventually("a poller blocks", || served.toy.is_blocking.load(SeqCst));
+        eventually("the group is an ordinary one", || fs::read(&flag).is_ok_and(|it| it == b"0\n"));
+        served.toy.may_go_on.store(true, SeqCst);
+    });
+}
+
 #[test]
 fn a_poller_that_is_stuck_with_a_request_holds_nobody_else_up_and_loses_the_idle_class() {
     let served = Served::start();
@@ -250,7 +281,7 @@ fn no_thread_of_an_idle_session_ever_runs() {
         thread::sleep(Duration::from_secs(1));
         before.len() > 1 && !before.contains(&String::new()) && turns() == before
     });
-    assert!(!is_any_poller_in_the_idle_class());
+    assert!(!is_any_poller_in_the_idle_class() && !is_any_poller_in_the_idle_group());
 }
 
 #[test]

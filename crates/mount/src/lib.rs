@@ -93,6 +93,8 @@ pub enum Error {
         "cannot mount, as the mount could not trace the programs that use it: {0}. Only snapshots and sealed trees can do without that"
     )]
     Blind(&'static callers::Blindness),
+    #[error("cannot enter the root cgroup, as -o root_cgroup asks: {0}")]
+    RootCgroup(io::Error),
     #[error("cannot start the process that keeps the mount safe if this one dies: {0}")]
     Keeper(io::Error),
     #[error("the connection to the kernel failed: {0}")]
@@ -133,6 +135,9 @@ struct Start {
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
         check_sight(options)?;
+        if options.root_cgroup {
+            rankfs_fuse::enter_root_cgroup().map_err(Error::RootCgroup)?;
+        }
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
         let root = match &top {
@@ -265,7 +270,7 @@ impl Mount {
 }
 
 fn check_sight(options: &Options) -> Result<(), Error> {
-    callers::before_spawning(rankfs_fuse::leave_core);
+    callers::never_spawn_if(rankfs_fuse::is_poller);
     callers::find_own_proc().map_err(Error::ForeignProc)?;
     callers::prove_sight().or_else(|lack| if options.is_frozen() { Ok(()) } else { Err(Error::Blind(lack)) })
 }

@@ -41,6 +41,11 @@ pub struct Options {
     // than a busy job's speed. See journals 116 and 253.
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
+    // `root_cgroup` is off by default. It lets the pollers of a mount that systemd starts have their idle cgroup. It is off because
+    // the mount then escapes its unit's limits and accounting, and is not killed with that unit. Turn it on in a compute node's
+    // `fstab`. Journal 500 has the gain.
+    /// Moves the mount's processes to the root cgroup.
+    pub(crate) root_cgroup: bool,
     // `nolend` is off by default. It saves the mount the recall of loans, a gain that was not measured. It is off
     // because a `stat` five levels down then takes 19 trips, against 14. Turn it on to rule loans out as the cause
     // of a fault, or to measure them. See journal 334.
@@ -79,6 +84,7 @@ impl Options {
             allow_other: false,
             sealed: false,
             follow_callers: true,
+            root_cgroup: false,
             lend: true,
             snapshot: None,
             snap: true,
@@ -96,6 +102,7 @@ impl Options {
             ("follow_callers" | "nofollow_callers", "") => self.follow_callers = option == "follow_callers",
             // The kernel opens devices and does much else without asking, so it always checks permissions.
             ("default_permissions" | "nodefault_permissions", "") => {}
+            ("root_cgroup", "") => self.root_cgroup = true,
             ("lend" | "nolend", "") => self.lend = option == "lend",
             ("acl" | "noacl", "") => self.acl = Some(option == "acl"),
             ("mmap", "") => self.mmap = true,

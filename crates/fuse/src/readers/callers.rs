@@ -24,9 +24,9 @@ pub mod doubt {
     /// Any request, so that a move which nothing else shows is noticed in the end.
     pub const TIME: u32 = 1;
     /// On its caller's core a poller runs only when a request is waiting. This one had to wait for the request.
-    pub const LATE: u32 = ENOUGH / 6;
+    pub const LATE: u32 = ENOUGH / 2;
     /// The poller on the supposed core did not collect the request.
-    pub const UNCOLLECTED: u32 = ENOUGH / 4;
+    pub const UNCOLLECTED: u32 = ENOUGH / 2;
     /// A poller is about to be armed on the strength of it.
     pub const ARMING: u32 = ENOUGH;
 }

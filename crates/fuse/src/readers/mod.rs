@@ -2,13 +2,15 @@
 //!
 //! Waking a thread on another core costs several times as much as a request that a cache can answer. So a core that has a busy
 //! caller gets a [`poller`], which takes turns with that caller and is never woken. The [`sleepers`] are ordinary threads, which
-//! read when no poller does. [`callers`] remembers on which core each caller runs. Any other thread can starve a poller, so a
+//! read when no poller does. Pollers give way to their callers through a [`group`] of their own.
+//! [`callers`] remembers on which core each caller runs. Any other thread can starve a poller, so a
 //! [`supervisor`] watches them, and bars them all when the cores are too full for them to pay.
 //!
 //! Any reader can serve any request. All of this decides only how soon that happens, and never what the answer is.
 
 mod arrivals;
 mod callers;
+mod group;
 mod mailbox;
 mod poller;
 mod progress;
@@ -28,7 +30,11 @@ use std::{
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
-pub use self::{arrivals::Arrivals, poller::leave_core};
+pub use self::{
+    arrivals::Arrivals,
+    group::enter_root_cgroup,
+    poller::{is_poller, leave_core},
+};
 use self::{
     callers::Callers, poller::Poller, progress::Progress, scheduling::Cores, sleepers::Sleepers,
     supervisor::Supervisor,
@@ -56,6 +62,8 @@ pub struct Readers {
     pollers: Box<[OnceLock<Box<Poller>>]>,
     /// How many of them are not parked.
     armed: CachePadded<AtomicUsize>,
+    /// Whether any of them has ever been in the [`group`].
+    has_used_group: AtomicBool,
     callers: Callers,
     supervisor: Supervisor,
     has_ended: AtomicBool,
@@ -75,6 +83,7 @@ impl Readers {
             pollers: (0..cores.as_ref().map_or(0, Cores::bound)).map(|_| OnceLock::new()).collect(),
             cores,
             armed: CachePadded::default(),
+            has_used_group: false.into(),
             callers: Callers::new(),
             supervisor: Supervisor::default(),
             has_ended: false.into(),
@@ -117,6 +126,7 @@ impl Readers {
         while let Some(handle) = next() {
             _ = handle.join();
         }
+        self.has_used_group.load(SeqCst).then(group::remove);
     }
 
     fn spawn(

@@ -11,7 +11,7 @@
 //! A poller is *armed* when a busy caller is seen on its core. It *parks* once it has had the core to itself for a while.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::{Cell, OnceCell, RefCell},
     hint,
     sync::{
         Arc, OnceLock,
@@ -30,6 +30,7 @@ use rustix::thread::{Pid, gettid};
 use super::{
     Readers,
     callers::{Caller, doubt},
+    group::{self, Membership},
     mailbox::Mailbox,
     progress::{Phase, Progress},
     scheduling::Cores,
@@ -46,8 +47,8 @@ const LOST_CORE: Duration = Duration::from_nanos(2500);
 const READ_EVERY: Duration = Duration::from_micros(20);
 /// A request from its own core is late if no other thread has had that core for this long.
 const LATE: Duration = Duration::from_micros(8);
-/// How long a request waits in a mailbox. The poller there needs only a context switch to get to it.
-const MAIL_WAITS: Duration = Duration::from_micros(6);
+/// How long a request waits in a mailbox. The poller there needs a context switch to get to it, and may have a chore to finish.
+const MAIL_WAITS: Duration = Duration::from_micros(20);
 /// After this long a parked poller is an ordinary thread again, so that a signal does not have to wait for its core.
 const STAYS_SETTLED: Duration = Duration::from_millis(100);
 
@@ -97,11 +98,19 @@ thread_local! {
     static OWN: OnceCell<Arc<Readers>> = const { OnceCell::new() };
     /// It has bound itself to its core and entered the idle class, and has not undone that.
     static IS_SETTLED: Cell<bool> = const { Cell::new(false) };
+    /// Some once it has tried to join the group. It stays there through evictions, since moving takes a lock of the whole machine's.
+    static MEMBERSHIP: RefCell<Option<Option<Membership>>> = const { RefCell::new(None) };
 }
 
-/// Call this before a request starts a thread or a process, which would inherit a poller's class and core.
+/// Whether the calling thread is one. A thread or process that it started would inherit its class, core and group.
+pub fn is_poller() -> bool {
+    OWN.with(|own| own.get().is_some())
+}
+
+/// Makes the calling thread an ordinary one for the rest of its request, so that it can start a thread or a process.
 pub fn leave_core() {
     OWN.with(|own| own.get().and_then(|readers| readers.cores.as_ref()).map(unsettle));
+    MEMBERSHIP.take();
 }
 
 fn unsettle(cores: &Cores) {
@@ -156,8 +165,7 @@ impl Poller {
 impl Readers {
     /// Finds the poller on the caller's core, and arms it if that is worth it.
     pub(super) fn home_of(&self, server: &Server, request: &Request) -> Home<'_> {
-        let opcode = request.opcode();
-        if !opcode.is_answered() || matches!(opcode, Opcode::Release | Opcode::Releasedir) {
+        if is_chore(request) {
             return Home::NotYet;
         }
         let Some(cores) =
@@ -234,9 +242,9 @@ impl Readers {
         let (mut buffer, mut mail) = (self.new_buffer(), Vec::new());
         while !self.has_ended() {
             if own.state() == State::Parked {
-                if IS_SETTLED.get() {
+                if MEMBERSHIP.with_borrow(Option::is_some) {
                     thread::park_timeout(STAYS_SETTLED);
-                    (own.state() == State::Parked).then(|| unsettle(cores));
+                    (own.state() == State::Parked).then(leave_core);
                 } else {
                     thread::park();
                 }
@@ -251,16 +259,24 @@ impl Readers {
             }
             self.note_parked(own);
         }
-        unsettle(cores);
+        leave_core();
     }
 
     fn settle(&self, cores: &Cores, own: &Poller) -> bool {
-        IS_SETTLED.replace(true) || cores.has(own.core) && cores.settle_on(own.core)
+        if IS_SETTLED.replace(true) {
+            return true;
+        }
+        let join = || {
+            let joined = group::join().inspect_err(|error| tracing::debug!("a poller has no group: {error}"));
+            joined.inspect(|_| self.has_used_group.store(true, SeqCst)).ok()
+        };
+        MEMBERSHIP.with_borrow_mut(|membership| _ = membership.get_or_insert_with(join));
+        cores.has(own.core) && cores.settle_on(own.core)
     }
 
     /// Returns when it should park.
     fn poll(&self, cores: &Cores, own: &Poller, server: &Server, buffer: &mut [u8], mail: &mut Vec<u8>) {
-        let mut spell = Spell::default();
+        let (mut spell, mut chore) = (Spell::default(), Vec::new());
         while spell.spun < LONGEST_SPIN
             && spell.strangers < MAX_STRANGERS
             && own.state() == State::Polling
@@ -269,21 +285,34 @@ impl Readers {
             && self.settle(cores, own)
         {
             own.progress.begin_round();
-            let mut has_mail = own.mailbox.collect(mail);
-            let length = if has_mail { None } else { self.read(server, buffer) };
+            let mut look = |buffer: &mut [u8]| match own.mailbox.collect(mail) {
+                true => (true, None),
+                false => (false, self.read(server, buffer)),
+            };
+            let (mut has_mail, mut length) = look(buffer);
+            chore.clear();
+            // Its own caller's request is most likely next. If that stayed in the queue during the chore, another poller would get
+            // it in place of its own, and then a third would get that one's.
+            if let Some(bytes) = length.map(|length| &buffer[..length])
+                && Request::parse(bytes).is_some_and(|request| is_chore(&request))
+            {
+                chore.extend_from_slice(bytes);
+                spell.strangers += 1;
+                (has_mail, length) = look(buffer);
+            }
+            let mut kept = None;
             if let Some(bytes) = length.map(|length| &buffer[..length])
                 && let Some(request) = Request::parse(bytes)
             {
                 // Two pollers often have each other's requests.
                 let collect_own = || has_mail = has_mail || own.mailbox.collect(mail);
                 if !self.pass_home(own, server, (&request, bytes), &mut spell, collect_own) {
-                    own.progress.serve(server, &request, !has_mail);
+                    kept = Some(request);
                 }
             }
-            if has_mail && let Some(request) = Request::parse(mail) {
-                own.note_local(self.callers.of(request.pid()), &mut spell);
-                own.progress.serve(server, &request, true);
-            }
+            let mail = Request::parse(mail).filter(|_| has_mail);
+            mail.iter().for_each(|request| own.note_local(self.callers.of(request.pid()), &mut spell));
+            own.progress.serve_all(server, &[Request::parse(&chore), kept, mail]);
             own.progress.enter(Phase::Resting);
             if length.is_none() && !has_mail {
                 spin(&own.mailbox, &mut spell);
@@ -315,6 +344,11 @@ impl Readers {
         }
         false
     }
+}
+
+/// Whether no caller waits for it.
+fn is_chore(request: &Request) -> bool {
+    !request.opcode().is_answered() || matches!(request.opcode(), Opcode::Release | Opcode::Releasedir)
 }
 
 /// Returns when there is a reason to read. A poller that read all the time would get to other cores' requests before their own

@@ -35,7 +35,7 @@ impl Step {
 #[derive(Default)]
 pub struct Progress {
     step: AtomicU64,
-    /// The one that it is serving, or else 0.
+    /// The last of those that it has in hand, or else 0.
     request: AtomicU64,
     requests: AtomicU64,
 }
@@ -51,15 +51,19 @@ impl Progress {
         self.step.store(self.step().round() * 4 + phase as u64, Release);
     }
 
-    /// `is_last` says that the reader has no other request in hand.
-    pub fn serve(&self, server: &Server, request: &Request, is_last: bool) {
-        self.request.store(request.request_id().0, Relaxed);
-        self.requests.store(self.requests() + 1, Relaxed);
-        if let Some(answer) = server.serve(request) {
-            if is_last {
-                self.enter(Phase::Sending);
+    /// For all the requests that the reader has in hand.
+    pub fn serve_all(&self, server: &Server, requests: &[Option<Request>]) {
+        let mut requests = requests.iter().flatten().peekable();
+        // If that one is still open, a caller is waiting for this reader.
+        requests.clone().last().inspect(|last| self.request.store(last.request_id().0, Relaxed));
+        while let Some(request) = requests.next() {
+            self.requests.store(self.requests() + 1, Relaxed);
+            if let Some(answer) = server.serve(request) {
+                if requests.peek().is_none() {
+                    self.enter(Phase::Sending);
+                }
+                server.connection.answer(request.request_id(), answer);
             }
-            server.connection.answer(request.request_id(), answer);
         }
     }
 

@@ -132,7 +132,7 @@ impl Readers {
                 backlog = 0;
                 sleepers.all.iter().any(|sleeper| sleeper.call());
             }
-            own.progress.serve(server, &request, true);
+            own.progress.serve_all(server, &[Some(request)]);
             own.progress.enter(Phase::Resting);
             if has_poller && self.may_leave_it_to_pollers() {
                 self.go_off_duty(own, is_first);

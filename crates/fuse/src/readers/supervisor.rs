@@ -20,7 +20,7 @@ use std::{
 };
 
 use super::{
-    Readers,
+    Readers, group,
     poller::{Poller, State},
     progress::{Phase, Step},
 };
@@ -62,6 +62,8 @@ struct Watch {
     is_started: bool,
     step: Step,
     stalled_ticks: u32,
+    /// It has not run although it was evicted.
+    is_starved: bool,
 }
 
 /// What the pollers have gained, counted in requests that were served on their callers' cores.
@@ -79,7 +81,7 @@ impl Account {
 
     /// In all its life. A request that is not collected has cost its sender's wait, and is then served from the wrong core.
     fn earned_by(poller: &Poller) -> i64 {
-        poller.local_requests() as i64 - 2 * poller.uncollected() as i64
+        poller.local_requests() as i64 - 4 * poller.uncollected() as i64
     }
 
     /// Returns for how long to bar the pollers, which grows with the square of the debt.
@@ -102,7 +104,13 @@ impl Readers {
         own.thread.get_or_init(thread::current);
         let mut watches = vec![Watch::default(); self.pollers.len()];
         let (mut account, mut earned, mut barred_until) = (Account::default(), 0, None::<Instant>);
+        let mut was_any_starved = false;
         while !self.has_ended() {
+            // It is repeated at each tick, since another mount may undo it.
+            let is_any_starved = self.armed.load(SeqCst) > 0 && watches.iter().any(|watch| watch.is_starved);
+            if std::mem::replace(&mut was_any_starved, is_any_starved) || is_any_starved {
+                self.has_used_group.load(SeqCst).then(|| group::set_idle(!is_any_starved));
+            }
             barred_until.take_if(|until| *until <= Instant::now());
             own.bars_pollers.store(barred_until.is_some(), Relaxed);
             if self.armed.load(SeqCst) == 0 {
@@ -124,6 +132,7 @@ impl Readers {
         }
         // They must all get to run, to finish what they have and to end.
         self.cores.iter().for_each(|cores| self.pollers().for_each(|poller| poller.evict(cores)));
+        (was_any_starved && self.has_used_group.load(SeqCst)).then(|| group::set_idle(true));
     }
 
     /// A poller's thread is started here, so that it inherits nothing from another poller.
@@ -144,7 +153,7 @@ impl Readers {
     fn check(&self, poller: &Poller, watch: &mut Watch) -> bool {
         let (state, step) = (poller.state(), poller.progress.step());
         if std::mem::replace(&mut watch.step, step) != step || state == State::Parked {
-            watch.stalled_ticks = 0;
+            (watch.stalled_ticks, watch.is_starved) = (0, false);
             return state == State::Polling;
         }
         watch.stalled_ticks += 1;
@@ -159,6 +168,7 @@ impl Readers {
             Phase::Working => TICKS_AT_WORK,
             Phase::Resting | Phase::Sending => PATIENCE_TICKS,
         };
+        watch.is_starved = state == State::Evicted;
         // An eviction is repeated for as long as it stalls, since the poller may have undone it by settling.
         if watch.stalled_ticks >= patience {
             self.cores.iter().for_each(|cores| poller.evict(cores));

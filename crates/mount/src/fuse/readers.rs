@@ -2,20 +2,18 @@
 
 use std::time::Duration;
 
-use rankfs_fuse::{Readers, leave_core};
+use rankfs_fuse::Readers;
 
-use crate::succession::Chore;
+use crate::{callers, succession::Chore};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// Runs work that may block on a thread that serves no requests. It is a [`Chore`].
-#[allow(clippy::disallowed_methods, reason = "this is the replacement")]
 pub fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> tokio::task::JoinHandle<T> {
-    leave_core();
     let chore = Chore::begin();
-    tokio::task::spawn_blocking(move || (work(), drop(chore)).0)
+    callers::spawn_blocking(move || (work(), drop(chore)).0)
 }
 
 /// Afterwards the operation of each request that was queued before the call has been polled.

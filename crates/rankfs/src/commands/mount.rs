@@ -71,6 +71,7 @@ pub struct Args {
     ///   nosnap                   Show no snapshots under .snap
     ///   nolend                   Let the kernel keep no directories
     ///   nofollow_callers         Never serve a program on its own core
+    ///   root_cgroup              Leave the starter's cgroup, which serves programs faster
     ///   credential=NAME          Use this credential from the cluster's folder
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',', verbatim_doc_comment)]
     options: Vec<String>,

@@ -7,6 +7,7 @@
 
 use std::{mem, time::Instant};
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
@@ -25,7 +26,7 @@ const SHARDS: usize = 64;
 /// Threads that have gone are forgotten when a shard has this many more than twice what the last sweep left.
 const SWEEP_AFTER: usize = 32;
 
-pub(in crate::kernel_cache) struct LastLookups([Mutex<Shard>; SHARDS]);
+pub(in crate::kernel_cache) struct LastLookups([CachePadded<Mutex<Shard>>; SHARDS]);
 
 #[derive(Default)]
 struct Shard {
@@ -83,7 +84,7 @@ impl LastLookup {
 
 impl LastLookups {
     pub fn new() -> LastLookups {
-        LastLookups(std::array::from_fn(|_| Mutex::default()))
+        LastLookups(std::array::from_fn(|_| CachePadded::default()))
     }
 
     pub fn pass(&self, parts: &mut Parts) {

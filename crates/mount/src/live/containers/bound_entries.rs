@@ -8,7 +8,10 @@
 //! Where that fails the mounts are detached, and only the [refusals](super::bound_files) are left. See journal 412.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -38,6 +41,8 @@ type Place = (INodeNo, Name);
 #[derive(Default)]
 pub struct BoundEntries {
     all: RwLock<Vec<BoundEntry>>,
+    /// Every check of a path asks about these. Most mounts never have one, and their readers need not contend for the lock.
+    has_had_any: AtomicBool,
     moved: Notify,
 }
 
@@ -106,7 +111,7 @@ impl BoundEntries {
 
     /// The latest that fits.
     fn find(&self, fits: impl Fn(&BoundEntry) -> bool) -> Option<BoundEntry> {
-        self.all.read().iter().rfind(|it| fits(it)).cloned()
+        self.has_had_any.load(SeqCst).then(|| self.all.read())?.iter().rfind(|it| fits(it)).cloned()
     }
 }
 
@@ -123,6 +128,7 @@ impl Shared {
             _ => self.kernel.handle(it.file).is_ok(),
         });
         if !all.iter().any(|it| (it.file, &it.left) == (file, place)) {
+            self.bound_entries.has_had_any.store(true, SeqCst);
             all.push(BoundEntry {
                 file,
                 left: place.clone(),
