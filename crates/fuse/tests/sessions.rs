@@ -238,7 +238,9 @@ fn idle_flag_of_group() -> Option<PathBuf> {
 fn pollers_at_work_are_in_the_idle_group_which_gives_way_to_nobody_while_one_is_stuck() {
     let served = Served::start();
     let Some(flag) = idle_flag_of_group().filter(|_| served.call_until_pollers_serve()) else { return };
-    eventually("a poller is in the group", || served.size(7) == Ok(7) && is_any_poller_in_the_idle_group());
+    eventually("a poller is in the group", || {
+        (2..200).all(|size| served.size(size) == Ok(size)) && is_any_poller_in_the_idle_group()
+    });
     thread::scope(|scope| {
         scope.spawn(|| {
             while served.size("blocks-a-poller") == Err(Errno::ENOENT) && !served.toy.may_go_on.load(SeqCst) {

@@ -73,6 +73,8 @@ pub struct Poller {
     local_requests: CachePadded<AtomicU64>,
     /// How often it has waited in vain for another to collect a request.
     uncollected: AtomicU64,
+    /// In nanoseconds. Outside the group, it mostly spins while its caller is waiting for the core.
+    spun_outside_group: AtomicU64,
 }
 
 /// What has happened since a poller's last request from its own core.
@@ -128,6 +130,7 @@ impl Poller {
             progress: CachePadded::default(),
             local_requests: CachePadded::default(),
             uncollected: 0.into(),
+            spun_outside_group: 0.into(),
         }
     }
 
@@ -151,6 +154,10 @@ impl Poller {
 
     pub fn uncollected(&self) -> u64 {
         self.uncollected.load(Relaxed)
+    }
+
+    pub fn spun_outside_group(&self) -> Duration {
+        Duration::from_nanos(self.spun_outside_group.load(Relaxed))
     }
 
     /// For a request that is supposed to have come from its core.
@@ -315,7 +322,11 @@ impl Readers {
             own.progress.serve_all(server, &[Request::parse(&chore), kept, mail]);
             own.progress.enter(Phase::Resting);
             if length.is_none() && !has_mail {
+                let before = spell.spun;
                 spin(&own.mailbox, &mut spell);
+                if !MEMBERSHIP.with_borrow(|membership| matches!(membership, Some(Some(_)))) {
+                    own.spun_outside_group.fetch_add((spell.spun - before).as_nanos() as u64, Relaxed);
+                }
             }
         }
     }

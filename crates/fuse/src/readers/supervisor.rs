@@ -4,8 +4,9 @@
 //! while all pollers are pushed aside, nobody reads. So as long as any is armed, the supervisor looks at them once a tick. It
 //! serves no request, and takes no lock that a poller could hold.
 //!
-//! Pollers pay when each busy caller has a core to itself. When programs outnumber the cores, callers keep waiting for ticks. So
-//! it keeps an [`Account`], and bars the pollers while that is in debt.
+//! Pollers pay when each busy caller has a core to itself. When programs outnumber the cores, callers keep waiting for ticks. And
+//! a poller that has no [`group`] may be owed so much of its core that callers keep waiting for it to park. So the supervisor keeps
+//! an [`Account`], and bars the pollers while that is in debt.
 
 use std::{
     sync::{
@@ -73,7 +74,8 @@ struct Account {
 }
 
 impl Account {
-    /// A caller has waited for a tick or two, and a request on its own core saves it 5 to 10 microseconds.
+    const SAVED_BY_A_REQUEST: Duration = Duration::from_micros(6);
+    /// A caller has waited for a tick or two.
     const COST_OF_A_DELAY: i64 = 200;
     const MAX_CREDIT: i64 = 8192;
     const MAX_DEBT: i64 = 2048;
@@ -81,7 +83,8 @@ impl Account {
 
     /// In all its life. A request that is not collected has cost its sender's wait, and is then served from the wrong core.
     fn earned_by(poller: &Poller) -> i64 {
-        poller.local_requests() as i64 - 4 * poller.uncollected() as i64
+        let spins = poller.spun_outside_group().as_micros() / Account::SAVED_BY_A_REQUEST.as_micros();
+        poller.local_requests() as i64 - 4 * poller.uncollected() as i64 - spins as i64
     }
 
     /// Returns for how long to bar the pollers, which grows with the square of the debt.
