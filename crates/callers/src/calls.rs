@@ -21,9 +21,10 @@ const SLOTS: usize = 128;
 /// A reader may have taken the core from its caller, just before that would have gone to sleep.
 const YIELDS: u32 = 4;
 
+type Slot = Mutex<Option<(u32, File)>>;
+
 /// Open files of `/proc`, for a few threads. Opening one costs several times as much as reading it.
-static OPEN: [CachePadded<Mutex<Option<(u32, File)>>>; SLOTS] =
-    [const { CachePadded::new(Mutex::new(None)) }; SLOTS];
+static OPEN: [CachePadded<Slot>; SLOTS] = [const { CachePadded::new(Mutex::new(None)) }; SLOTS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SystemCall {
