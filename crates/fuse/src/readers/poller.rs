@@ -47,7 +47,7 @@ const LOST_CORE: Duration = Duration::from_nanos(2500);
 const READ_EVERY: Duration = Duration::from_micros(20);
 /// A request from its own core is late if no other thread has had that core for this long.
 const LATE: Duration = Duration::from_micros(8);
-/// How long a request waits in a mailbox. The poller there needs a context switch to get to it, and may have a chore to finish.
+/// How long a request waits in a mailbox. The poller there needs a context switch to get to it, and may have a release to finish.
 const MAIL_WAITS: Duration = Duration::from_micros(20);
 /// After this long a parked poller is an ordinary thread again, so that a signal does not have to wait for its core.
 const STAYS_SETTLED: Duration = Duration::from_millis(100);
@@ -172,7 +172,7 @@ impl Poller {
 impl Readers {
     /// Finds the poller on the caller's core, and arms it if that is worth it.
     pub(super) fn home_of(&self, server: &Server, request: &Request) -> Home<'_> {
-        if is_chore(request) {
+        if is_in_background(request) {
             return Home::NotYet;
         }
         let Some(cores) =
@@ -283,7 +283,7 @@ impl Readers {
 
     /// Returns when it should park.
     fn poll(&self, cores: &Cores, own: &Poller, server: &Server, buffer: &mut [u8], mail: &mut Vec<u8>) {
-        let (mut spell, mut chore) = (Spell::default(), Vec::new());
+        let (mut spell, mut background) = (Spell::default(), Vec::new());
         while spell.spun < LONGEST_SPIN
             && spell.strangers < MAX_STRANGERS
             && own.state() == State::Polling
@@ -297,13 +297,13 @@ impl Readers {
                 false => (false, self.read(server, buffer)),
             };
             let (mut has_mail, mut length) = look(buffer);
-            chore.clear();
-            // Its own caller's request is most likely next. If that stayed in the queue during the chore, another poller would get
+            background.clear();
+            // Its own caller's request is most likely next. If that stayed in the queue during this one, another poller would get
             // it in place of its own, and then a third would get that one's.
             if let Some(bytes) = length.map(|length| &buffer[..length])
-                && Request::parse(bytes).is_some_and(|request| is_chore(&request))
+                && Request::parse(bytes).is_some_and(|request| is_in_background(&request))
             {
-                chore.extend_from_slice(bytes);
+                background.extend_from_slice(bytes);
                 spell.strangers += 1;
                 (has_mail, length) = look(buffer);
             }
@@ -319,7 +319,7 @@ impl Readers {
             }
             let mail = Request::parse(mail).filter(|_| has_mail);
             mail.iter().for_each(|request| own.note_local(self.callers.of(request.pid()), &mut spell));
-            own.progress.serve_all(server, &[Request::parse(&chore), kept, mail]);
+            own.progress.serve_all(server, &[Request::parse(&background), kept, mail]);
             own.progress.enter(Phase::Resting);
             if length.is_none() && !has_mail {
                 let before = spell.spun;
@@ -358,7 +358,7 @@ impl Readers {
 }
 
 /// Whether no caller waits for it.
-fn is_chore(request: &Request) -> bool {
+fn is_in_background(request: &Request) -> bool {
     !request.opcode().is_answered() || matches!(request.opcode(), Opcode::Release | Opcode::Releasedir)
 }
 

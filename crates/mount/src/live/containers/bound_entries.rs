@@ -74,8 +74,15 @@ enum State {
 
 impl BoundEntries {
     pub fn pass(&self, parts: &mut Parts) {
-        let BoundEntries { all, moved: _ } = self;
-        parts.pass("bound entries", || all.read().clone(), |saved| *all.write() = saved);
+        let BoundEntries { all, has_had_any, moved: _ } = self;
+        parts.pass(
+            "bound entries",
+            || all.read().clone(),
+            |saved: Vec<_>| {
+                has_had_any.fetch_or(!saved.is_empty(), SeqCst);
+                *all.write() = saved;
+            },
+        );
     }
 
     pub fn is_awaited_by(&self, thread: u32) -> bool {
