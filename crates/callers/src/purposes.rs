@@ -96,10 +96,27 @@ impl Glance {
         })
     }
 
+    /// Whether the thread is surely in a call that gives no directory's attributes to its program.
+    pub fn shows_no_attributes(&self) -> bool {
+        self.passing_call().is_some_and(|call| call.open_flags().is_some() || call.number == SYS_execve)
+    }
+
     fn passing_call(&self) -> Option<SystemCall> {
         self.call
             .get_or_init(|| SystemCall::at_first_look(self.thread).ok())
             .filter(|it| only_passes(it.number))
+    }
+}
+
+/// The mode that a thread has passed to `chmod` or its like.
+pub async fn mode_asked_for(pid: u32) -> Option<u16> {
+    let call = SystemCall::of(pid).await.ok()?;
+    match call.number {
+        libc::SYS_fchmod => Some(call.arguments[1] as u16),
+        libc::SYS_fchmodat | SYS_FCHMODAT2 => Some(call.arguments[2] as u16),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_chmod => Some(call.arguments[1] as u16),
+        _ => None,
     }
 }
 

@@ -22,6 +22,7 @@ use crate::{
     callers::{self, Glance},
     convert,
     fuse::answer::NO_CACHING,
+    kernel_cache::names::groupless::{Hiding, can_do_without_group, without_group},
     serve::Shared,
     snapshots::is_past,
 };
@@ -52,6 +53,7 @@ struct Stored {
     /// It lies in a sealed tree, and has no lent names.
     is_fixed: bool,
     attr: Attr,
+    hiding: Hiding,
 }
 
 fn slot_of(id: INodeNo) -> usize {
@@ -96,6 +98,7 @@ impl Shared {
                     is_in_place: true,
                     is_fixed,
                     attr: last,
+                    hiding: Hiding::default(),
                 };
                 if !is_fixed {
                     self.vouch_for(&mut stored, caller, is_within_a_walk)?;
@@ -105,11 +108,11 @@ impl Shared {
             } else if is_within_a_walk {
                 self.loans.iter().for_each(|loans| loans.note_request(thread));
             }
-            let stored = own.answers[slot_of(id)].as_ref()?;
+            let stored = own.answers[slot_of(id)].as_mut()?;
             let glance = &Glance::at(thread);
             let passes = self.only_passes(caller, glance, stored)
                 && self.needs_no_judging(caller, glance, id, &stored.attr.core);
-            passes.then(|| shown(&stored.attr))
+            passes.then(|| self.with_or_without_group(thread, glance, stored))?
         })?;
         if has_looked_up {
             kernel.note_no_rename(thread);
@@ -117,10 +120,32 @@ impl Shared {
         Some(answer)
     }
 
+    /// It may send a notice. See [`groupless`](crate::kernel_cache::names::groupless).
+    fn with_or_without_group(&self, thread: u32, glance: &Glance, stored: &mut Stored) -> Option<FileAttr> {
+        let attr = shown(&stored.attr);
+        // An overlay's `open` does ask for attributes, and a look-up would put the group back.
+        if self.may_be_a_layer() || self.loans.is_none() || stored.is_fixed {
+            Some(attr)
+        } else if stored.hiding.is_due()
+            && can_do_without_group(&stored.attr.core)
+            && glance.shows_no_attributes()
+        {
+            stored.hiding.note_hidden();
+            Some(without_group(attr))
+        } else {
+            (!stored.hiding.has_hidden() || self.kernel.try_to_forbid_keeping_acl(stored.id, thread))
+                .then_some(attr)
+        }
+    }
+
     /// Stands for [`get_acl`](crate::serve::Call::get_acl), for an inode that has no list.
     fn repeat_no_acl(&self, caller: &Caller, id: INodeNo) -> bool {
-        let stored = OWN.with_borrow(|own| {
-            let stored = own.stored(self, id, clock::instant())?;
+        let stored = OWN.with_borrow_mut(|own| {
+            own.stored(self, id, clock::instant())?;
+            let stored = own.answers[slot_of(id)].as_mut()?;
+            if self.kernel_checks_acls {
+                stored.hiding.note_second_trip();
+            }
             Some((stored.attr.core.acls.is_empty(), stored.is_fixed))
         });
         let cached = || {

@@ -105,7 +105,7 @@ impl Call {
         Ok(self.mount.files.core_with_own_writes(file.ino, self.mount.client.core(&self.caller, file).await?))
     }
 
-    pub async fn setattr(mut self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+    pub async fn setattr(mut self, id: INodeNo, mut set: SetAttr) -> Result<Attr> {
         // A program can itself make the look that marks a truncation as a caller's, and then write.
         if let Some(size) = set.size.filter(|_| set.opened)
             && self.mount.kernel.possible_sizes(id).contains(&size)
@@ -127,6 +127,7 @@ impl Call {
             self.check_lost_binds(id, true).await?;
         }
         self.clear_set_id_before_setattr(id, &set).await?;
+        self.restore_set_gid(id, &mut set).await;
         if set.atime.is_some() {
             kernel.set_last_read(id, None);
         }

@@ -10,11 +10,27 @@ use rankfs_proto::{
     ops::SetAttr,
 };
 
-use crate::serve::{Call, Result};
+use crate::{
+    callers,
+    kernel_cache::names::groupless::can_do_without_group,
+    serve::{Call, Result},
+};
 
 const GROUP_MAY_RUN: u16 = 0o010;
 
 impl Call {
+    /// The kernel takes that bit from a new mode unless the caller is privileged or in the group, which may have been
+    /// [hidden](crate::kernel_cache::names::groupless) from it.
+    pub(super) async fn restore_set_gid(&self, id: INodeNo, set: &mut SetAttr) {
+        if let Some(mode) = set.mode.as_mut().filter(|mode| **mode & SET_GID == 0 && self.caller.is_root())
+            && let Some(core) = self.mount.kernel.last_core(id).filter(can_do_without_group)
+            && callers::mode_asked_for(self.pid).await == Some(*mode | SET_GID)
+            && self.thread().is_some_and(|thread| thread.user.in_group(core.gid))
+        {
+            *mode |= SET_GID;
+        }
+    }
+
     pub(super) async fn clear_set_id_before_setattr(&self, id: INodeNo, set: &SetAttr) -> Result<()> {
         let sets_nothing = SetAttr { opened: false, ..*set } == SetAttr::default();
         if sets_nothing || set.size.is_some() { self.clear_set_id_before_write(id).await } else { Ok(()) }

@@ -2,6 +2,7 @@
 
 pub mod acls;
 pub mod departures;
+pub mod groupless;
 pub mod links;
 pub mod loans;
 pub mod lookups;

@@ -53,10 +53,11 @@ pub(in crate::kernel_cache) struct Permissions {
     pub has_been_wide: bool,
 }
 
-type Rights = (u16, u16, u32, u32);
+/// A first list counts too, since a kernel that keeps [no group](super::groupless) would not ask for it.
+type Rights = (u16, u16, u32, u32, bool);
 
 fn rights(core: &Core) -> Rights {
-    (core.mode, wide_mode(core), core.uid, core.gid)
+    (core.mode, wide_mode(core), core.uid, core.gid, core.acl_in_force().is_some())
 }
 
 impl Permissions {
