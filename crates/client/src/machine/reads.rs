@@ -127,6 +127,9 @@ impl ClientMachine {
             }
             _ => (None, None),
         };
+        if let Some((dir, query)) = &ahead {
+            self.note_asking_ahead((ticket, &caller), *dir, query);
+        }
         let hedge = Hedge::default();
         self.ask(
             ticket,

@@ -4,6 +4,9 @@
 //! succession the client is *scanning*, and asks for each such directory whole, where it would ask for one name after another.
 //! While descents also follow the order of their listing, it asks for the next directories too, twice as many each time, and
 //! for what is below those. They are ordinary queries, so a wrong guess costs only their work, and the cache's hits cost nothing.
+//!
+//! A directory's lease lacks the attributes of hard links, which take a page of their own. Once a program has missed enough of
+//! those to earn a page, the next directories get theirs as they arrive.
 
 use std::time::Duration;
 
@@ -31,6 +34,7 @@ const BELOW_EACH: usize = 3;
 /// The most names that a directory may have. One that is entered out of order may be wanted for a single name.
 const NAMES_IN_ORDER: u32 = 256;
 const NAMES_OUT_OF_ORDER: u32 = 32;
+const PAGES_FOR_ONE_EARNED: usize = 64;
 const MOST_REMEMBERED: usize = 1024;
 const LARGEST_NAMESAKE: u64 = 16 << 10;
 
@@ -41,6 +45,8 @@ pub(super) struct Scan {
     /// How many directories to fetch beyond the next descent, and how many may yet be fetched below such.
     ahead: usize,
     below: usize,
+    /// How many pages of attributes may yet be fetched ahead.
+    pages: usize,
     /// None is asked for twice.
     asked: FxHashSet<Ino>,
     /// For each name of a file that has been read, the last directory in which.
@@ -100,8 +106,35 @@ impl ClientMachine {
         }
     }
 
+    /// For a read that asks for more than it needs.
+    pub(super) fn note_asking_ahead(&mut self, who: (Ticket, &Caller), dir: Handle, query: &Query) {
+        let is_whole = self.table_of(dir).is_some_and(|table| table.whole(dir.ino).is_some());
+        if is_whole && matches!(query, Query::List { .. }) && self.env.now < self.scan.until {
+            self.scan.pages = PAGES_FOR_ONE_EARNED;
+            self.fetch_pages(who, dir, Some(query));
+        }
+    }
+
+    fn fetch_pages(&mut self, (ticket, caller): (Ticket, &Caller), dir: Handle, asked: Option<&Query>) {
+        let whole = self.table_of(dir).and_then(|table| table.whole(dir.ino));
+        let pages = whole.map(|whole| whole.missing_pages()).unwrap_or_default();
+        for query in pages.into_iter().filter(|page| Some(page) != asked).take(self.scan.pages) {
+            mark!("client: fetches a page of attributes ahead of a scan");
+            self.scan.pages -= 1;
+            let (session, env) = self.session(self.routes.rank_of(dir));
+            session.ask(Asked { ticket, purpose: Purpose::Ahead, caller: caller.clone(), query }, env);
+        }
+    }
+
     /// For any answer, once the cache has taken what it leases.
     pub(super) fn continue_scan(&mut self, rank: RankId, asked: &Asked, answer: &Answer) {
+        if let (Query::Directory { dir, .. } | Query::List { dir, .. }, Answer::Directory(Some(_))) =
+            (&asked.query, answer)
+            && self.scan.pages > 0
+            && self.env.now < self.scan.until
+        {
+            self.fetch_pages((asked.ticket, &asked.caller), Handle { ino: *dir, rank }, None);
+        }
         let (Query::Directory { dir, limit, .. }, scan) = (&asked.query, &mut self.scan) else { return };
         match answer {
             _ if !scan.asked.contains(dir) => {}

@@ -105,6 +105,30 @@ fn a_scan_of_warm_rows_seldom_waits() {
 }
 
 #[test]
+fn a_scan_of_hard_links_seldom_waits() {
+    const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "g"];
+    let mut scene = scene_with_warm_rows();
+    let (work, tasks) = work_tree(&mut scene);
+    let packages = scene.by(C).make(tasks[0].1, "packages", Kind::Directory);
+    for (task, dir) in &tasks {
+        for name in NAMES {
+            let file = scene.by(C).make(packages, &format!("{task}{name}"), Kind::File);
+            scene.by(C).change(link(file, *dir, name));
+        }
+    }
+    scene.run_for(seconds(3));
+    let reads = tasks
+        .iter()
+        .flat_map(|(task, dir)| [lookup(work, task)].into_iter().chain(NAMES.map(|name| lookup(*dir, name))));
+    let misses =
+        reads.filter(|it| !is_cached(&mut scene, it.clone()) && scene.by(A).read(it.clone()).is_ok());
+    let misses = misses.count();
+    // Earning each directory's page would take four.
+    assert!(misses < 2 * TASKS, "{misses}");
+    scene.end();
+}
+
+#[test]
 fn a_scan_out_of_order_asks_once_for_each_directory_and_for_no_other() {
     let mut scene = Scene::new(1, 0);
     let (work, tasks) = work_tree(&mut scene);

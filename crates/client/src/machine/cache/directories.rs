@@ -17,6 +17,8 @@ const MISSES_BEFORE_ASKING: u32 = 4;
 /// How many files' attributes are worth asking for ahead of need, at least and at most.
 const FEWEST_AHEAD: usize = 3;
 const MOST_AHEAD: usize = 128;
+/// With no name to follow, the rank would lease the whole again.
+const LEAST_NAME: [u8; 1] = [1];
 const MAX_DIRECTORIES_COUNTED: usize = 4096;
 /// One directory's names may fill this fraction of the cache, and its files as much again.
 const SHARE: usize = 8;
@@ -40,14 +42,26 @@ impl Whole {
     fn page_around(&self, name: &[u8]) -> Option<Query> {
         let entries = &self.listing.entries;
         let place = self.listing.place_of(name).filter(|&place| entries[place].1.kind != Kind::Directory)?;
-        // With no name to follow, the rank would lease the whole again.
-        let after = entries[(place - place % MOST_AHEAD).saturating_sub(1)].0.clone();
-        self.listing.is_intact().then_some(Query::List {
-            dir: self.ino,
-            after,
-            limit: MOST_AHEAD as u32,
-            attrs: true,
-        })
+        self.listing.is_intact().then(|| self.page(place / MOST_AHEAD))
+    }
+
+    fn page(&self, nth: usize) -> Query {
+        let before = (nth * MOST_AHEAD).checked_sub(1).map(|place| self.listing.entries[place].0.clone());
+        let after = before.unwrap_or_else(|| Name::new(LEAST_NAME));
+        Query::List { dir: self.ino, after, limit: MOST_AHEAD as u32, attrs: true }
+    }
+
+    /// The pages that have a file whose counts it lacks.
+    pub fn missing_pages(&self) -> Vec<Query> {
+        let has_counts = |ino| {
+            self.files
+                .binary_search_by_key(&ino, |file| file.ino)
+                .is_ok_and(|at| self.files[at].counts.is_some())
+        };
+        let pages = self.listing.entries.chunks(MOST_AHEAD).enumerate().filter(|(_, page)| {
+            page.iter().any(|(_, entry)| entry.kind != Kind::Directory && !has_counts(entry.handle.ino))
+        });
+        pages.filter(|_| self.listing.is_intact()).map(|(nth, _)| self.page(nth)).collect()
     }
 
     pub(super) fn forget_file(&mut self, ino: Ino) {
