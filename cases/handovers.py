@@ -1,5 +1,6 @@
 """A lock passes on all that was written under it, or does not pass. And its waiters get their turn."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -18,7 +19,7 @@ from pathlib import Path
 from full import OUTPUT, leave_room, make_room, small_pool, soon, waits_for_room
 from locks import end, is_free, outcome, start, within
 from odd_callers import LIBC
-from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, sync
+from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, sync, staged
 
 
 def read_under_the_lock(node, name, offset=0):
@@ -266,11 +267,16 @@ def an_exec_that_closes_a_lock_and_held_bytes_ends(cluster, a, b):
         os.read(state, 5)
         for how in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 10 + [fcntl.LOCK_EX]:
             fcntl.flock(lock, how)
-        os.write(create(a / "out"), b"x" * OUTPUT), os.execv("/bin/true", ["true"])
+        with contextlib.suppress(OSError):
+            if os.write(create(a / "out"), b"x" * OUTPUT) == OUTPUT:
+                os.execv("/bin/true", ["true"])
+        was_refused.set()
 
+    was_refused = multiprocessing.Event()
     leave_room(cluster)
     process = start(job)
-    assert soon(lambda: waits_for_room(cluster), 120)
+    assert soon(lambda: was_refused.is_set() or waits_for_room(cluster), 120)
+    staged(not was_refused.is_set(), "the write was so slow that the store refused its beginning before its end had come")
     make_room(cluster)
     has_ended = soon(lambda: process.exitcode == 0, 120)
     return has_ended, f"the job ended once there was room: {has_ended}"

@@ -81,7 +81,10 @@ def a_mount_ends_and_frees_its_loop_device_however_it_is_stopped(cluster, a, b):
         ),
         "detached": lambda path, process: (subprocess.run(["umount", "-l", path], check=True), process.kill()),
     }.items():
-        path = cluster.mount(name)
+        # Before Linux 6.18 a mount uses itself as it starts, so this waits for it as `rankfs mount` does.
+        (path := cluster.folder / name).mkdir()
+        cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", "--detached", path], stdout=subprocess.PIPE)
+        cluster.mounts[path].stdout.readline()
         (path / name).write_bytes(b"data")
         backing = os.open(f"{loop_device_of(path)}/backing_file", os.O_RDONLY)
         ending(path, cluster.mounts[path])
