@@ -147,7 +147,7 @@ def shut_a_friend_out(a, b, turns):
 
 @case("H2680")
 def a_first_list_counts_at_once_though_the_group_was_hidden(cluster, a, b):
-    return shut_a_friend_out(a, b, turns=int(os.environ.get("TURNS", 8)))
+    return shut_a_friend_out(a, b, turns=8)
 
 
 @case("H2680")
@@ -155,6 +155,6 @@ def a_first_list_counts_at_once_though_the_group_was_hidden_and_answers_are_slow
     slow = ["strace", "-fqqo/dev/null", f"-p{cluster.mounts[b].pid}", "-etrace=write,writev"]
     with subprocess.Popen([*slow, "-einject=write,writev:delay_enter=1000"], stderr=subprocess.DEVNULL) as tracer:
         try:
-            return shut_a_friend_out(a, b, turns=int(os.environ.get("TURNS", 6)))
+            return shut_a_friend_out(a, b, turns=6)
         finally:
             tracer.terminate()
