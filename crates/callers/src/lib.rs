@@ -60,7 +60,7 @@ pub use self::{
     paths::{Named, climbs, levels_climbed, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
     purposes::{Glance, Purpose, has_left, mode_asked_for},
     sight::{Blindness, can_trace, has_a_private_pid_namespace, prove_sight},
-    stacks::{Stack, checker_waits_in, stack, waiting_in, waits_in},
+    stacks::{CHECK, Stack, checker_surely_waits_in, checker_waits_in, stack, waiting_in, waits_in},
     states::{
         Activity, dumps_core, exits_in_failure, has_lost_its_first_thread, is_a_ring_worker, is_dying,
         is_exiting, is_runnable, is_surely_childless, last_core, read_stat, runs_a_program, ticks_used,

@@ -96,11 +96,6 @@ impl Glance {
         })
     }
 
-    /// Whether the thread is surely in a call that gives no directory's attributes to its program.
-    pub fn shows_no_attributes(&self) -> bool {
-        self.passing_call().is_some_and(|call| call.open_flags().is_some() || call.number == SYS_execve)
-    }
-
     fn passing_call(&self) -> Option<SystemCall> {
         self.call
             .get_or_init(|| SystemCall::at_first_look(self.thread).ok())

@@ -10,6 +10,9 @@ use super::{
     read_aside, spawn_blocking,
 };
 
+/// The function of the kernel that checks permissions.
+pub const CHECK: &str = "fuse_permission";
+
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.
 pub async fn waits_in(pid: u32, function: &str) -> Known<bool> {
     Ok(stack(pid).await.ok_or(Unknown::Hidden)?.0.contains(function))
@@ -19,6 +22,11 @@ pub async fn waits_in(pid: u32, function: &str) -> Known<bool> {
 /// A look at that one never blocks, so it needs no other thread unless it has yet to go to sleep.
 pub async fn checker_waits_in(pid: u32, function: &str) -> Known<bool> {
     Ok(stack_of_checker(pid).await.ok_or(Unknown::Hidden)?.0.contains(function))
+}
+
+/// The same, if a first look shows it.
+pub fn checker_surely_waits_in(pid: u32, function: &str) -> bool {
+    read(pid, "stack").is_ok_and(|stack| stack.contains(function))
 }
 
 pub(super) async fn stack_of_checker(pid: u32) -> Option<Stack> {

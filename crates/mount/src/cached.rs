@@ -22,7 +22,7 @@ use crate::{
     callers::{self, Glance},
     convert,
     fuse::answer::NO_CACHING,
-    kernel_cache::names::groupless::{Hiding, can_do_without_group, without_group},
+    kernel_cache::names::groupless::{Hiding, without_group},
     serve::Shared,
     snapshots::is_past,
 };
@@ -112,7 +112,7 @@ impl Shared {
             let glance = &Glance::at(thread);
             let passes = self.only_passes(caller, glance, stored)
                 && self.needs_no_judging(caller, glance, id, &stored.attr.core);
-            passes.then(|| self.with_or_without_group(thread, glance, stored))?
+            passes.then(|| self.with_or_without_group(thread, stored))?
         })?;
         if has_looked_up {
             kernel.note_no_rename(thread);
@@ -121,16 +121,12 @@ impl Shared {
     }
 
     /// It may send a notice. See [`groupless`](crate::kernel_cache::names::groupless).
-    fn with_or_without_group(&self, thread: u32, glance: &Glance, stored: &mut Stored) -> Option<FileAttr> {
+    fn with_or_without_group(&self, thread: u32, stored: &mut Stored) -> Option<FileAttr> {
         let attr = shown(&stored.attr);
-        // An overlay's `open` does ask for attributes, and a look-up would put the group back.
+        // An overlay would copy it for good, and with no loans each look-up would put the group back.
         if self.may_be_a_layer() || self.loans.is_none() || stored.is_fixed {
             Some(attr)
-        } else if stored.hiding.is_due()
-            && can_do_without_group(&stored.attr.core)
-            && glance.shows_no_attributes()
-        {
-            stored.hiding.note_hidden();
+        } else if stored.hiding.hides_from(thread, &stored.attr.core) {
             Some(without_group(attr))
         } else {
             (!stored.hiding.has_hidden() || self.kernel.try_to_forbid_keeping_acl(stored.id, thread))

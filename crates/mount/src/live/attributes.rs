@@ -15,9 +15,9 @@ use rankfs_proto::{
     ops::{SetAttr, XattrMode},
 };
 
-use super::{OpenFile, checks::CHECK, open_files::Group};
+use super::{OpenFile, open_files::Group};
 use crate::{
-    callers,
+    callers::{self, CHECK},
     quotas::QUOTAS,
     sealed::control,
     serve::{Call, Result},

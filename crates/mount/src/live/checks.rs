@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 use super::judging::Told;
 use crate::{
-    callers, convert,
+    callers::{self, CHECK},
+    convert,
     fuse::answer::{FOR_GOOD, NO_CACHING},
     kernel_cache::{HELPER_DIRECTORY, names::loans::Loans},
     serve::{Call, Result, Shared},
@@ -22,8 +23,7 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_millis(25);
-/// Functions of the kernel.
-pub(super) const CHECK: &str = "fuse_permission";
+/// A function of the kernel.
 const WALK: &str = "link_path_walk";
 
 impl Call {

@@ -2,7 +2,7 @@
 //!
 //! It asks for a list at each check, unless the mode gives the group nothing. If a directory has no list and treats its group like
 //! everybody else, a mode with no rights for a group that has no members means the same. So the kernel is given that to keep, in
-//! answer to a call that shows no attributes. Each later answer is true, and follows a notice that has the kernel drop it.
+//! answer to a check, which shows it to nobody. Each later answer is true, and follows a notice that has the kernel drop it.
 //!
 //! Whichever of the two the kernel keeps, it judges alike, so a lost race costs only a trip. Other owners' directories are left
 //! alone, because the capabilities of a user namespace reach an inode only if that maps its group. See journal 564.
@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use rankfs_fuse::FileAttr;
 use rankfs_proto::{Core, Kind, attr::SET_GID};
 
-use crate::callers;
+use crate::callers::{self, CHECK};
 
 /// It was -1 when ids had 16 bits, so it is never given out.
 const NOBODYS_GROUP: u32 = 65535;
@@ -20,8 +20,8 @@ const OWNER: u16 = 0o700;
 const GROUP: u16 = 0o070;
 const OTHERS: u16 = 0o007;
 const OTHERS_MAY_WRITE: u16 = 0o002;
-/// So that a directory which is only listed now and then is left as it is.
-const SECOND_TRIPS_BEFORE_HIDING: u8 = 3;
+/// Telling a check from a `stat` costs about as much as these.
+const SECOND_TRIPS_BEFORE_HIDING: u8 = 4;
 
 /// The kernel refuses all changes to an inode whose group the mount's own user namespace does not map.
 static IS_MAPPED: LazyLock<bool> = LazyLock::new(|| {
@@ -59,12 +59,14 @@ impl Hiding {
         self.second_trips = self.second_trips.saturating_add(1);
     }
 
-    pub fn is_due(&self) -> bool {
-        self.second_trips >= if self.has_hidden { 1 } else { SECOND_TRIPS_BEFORE_HIDING }
-    }
-
-    pub fn note_hidden(&mut self) {
-        *self = Hiding { second_trips: 0, has_hidden: true };
+    /// Whether to give this thread the attributes without the group.
+    pub fn hides_from(&mut self, thread: u32, core: &Core) -> bool {
+        if self.second_trips < SECOND_TRIPS_BEFORE_HIDING || !can_do_without_group(core) {
+            return false;
+        }
+        let is_a_check = callers::checker_surely_waits_in(thread, CHECK);
+        *self = Hiding { second_trips: 0, has_hidden: self.has_hidden || is_a_check };
+        is_a_check
     }
 
     pub fn has_hidden(&self) -> bool {
