@@ -127,8 +127,12 @@ impl ClientMachine {
             }
             _ => (None, None),
         };
-        if let Some((dir, query)) = &ahead {
-            self.note_asking_ahead((ticket, &caller), *dir, query);
+        match (&ahead, &read) {
+            (Some((dir, query)), _) => self.note_miss_in((ticket, &caller), *dir, Some(query)),
+            (None, Read::Step { dir, .. } | Read::Lookup { dir, .. }) => {
+                self.note_miss_in((ticket, &caller), *dir, None)
+            }
+            _ => {}
         }
         let hedge = Hedge::default();
         self.ask(

@@ -49,6 +49,7 @@ pub(super) struct Scan {
     pages: usize,
     /// None is asked for twice.
     asked: FxHashSet<Ino>,
+    paged: FxHashSet<Ino>,
     /// For each name of a file that has been read, the last directory in which.
     read_in: FxHashMap<Name, Ino>,
 }
@@ -61,16 +62,15 @@ impl ClientMachine {
         (dir, name): (Handle, &Name),
         child: Handle,
     ) -> Option<(Handle, Query)> {
-        let (now, rank) = (self.env.now, self.routes.rank_of(dir));
+        let rank = self.routes.rank_of(dir);
         let table = self.table_of(dir)?;
         let (is_in_order, most_names) = (is_next(table, dir.ino, name)?, table.most_in_a_whole() as u32);
-        if now >= self.scan.until {
-            self.scan = Scan::default();
-        } else if self.scan.asked.len() >= MOST_REMEMBERED {
-            self.scan.asked.clear();
-        }
+        self.go_on_scanning();
         let scan = &mut self.scan;
-        (scan.until, scan.evidence) = (now + PAUSE, MOST_EVIDENCE.min(scan.evidence + 1));
+        if scan.asked.len() >= MOST_REMEMBERED {
+            scan.asked.clear();
+        }
+        scan.evidence = MOST_EVIDENCE.min(scan.evidence + 1);
         // A tiny cache takes only tiny directories, so it has little to lose.
         let enough = DESCENTS_BEFORE_SCANNING.min((most_names / NAMES_IN_ORDER) as usize);
         if scan.evidence < enough || most_names == 0 || !scan.asked.insert(child.ino) {
@@ -106,16 +106,33 @@ impl ClientMachine {
         }
     }
 
-    /// For a read that asks for more than it needs.
-    pub(super) fn note_asking_ahead(&mut self, who: (Ticket, &Caller), dir: Handle, query: &Query) {
-        let is_whole = self.table_of(dir).is_some_and(|table| table.whole(dir.ino).is_some());
-        if is_whole && matches!(query, Query::List { .. }) && self.env.now < self.scan.until {
-            self.scan.pages = PAGES_FOR_ONE_EARNED;
-            self.fetch_pages(who, dir, Some(query));
+    /// For a read that has missed something in `dir`, and perhaps `asks` for more than it needs.
+    pub(super) fn note_miss_in(&mut self, who: (Ticket, &Caller), dir: Handle, asks: Option<&Query>) {
+        if self.table_of(dir).is_none_or(|table| table.whole(dir.ino).is_none()) {
+            return;
         }
+        if let Some(Query::List { .. }) = asks {
+            self.go_on_scanning();
+            self.scan.pages = PAGES_FOR_ONE_EARNED;
+        }
+        self.fetch_pages(who, dir, asks);
+    }
+
+    fn go_on_scanning(&mut self) {
+        if self.env.now >= self.scan.until {
+            self.scan = Scan::default();
+        }
+        self.scan.until = self.env.now + PAUSE;
     }
 
     fn fetch_pages(&mut self, (ticket, caller): (Ticket, &Caller), dir: Handle, asked: Option<&Query>) {
+        let scan = &mut self.scan;
+        if scan.paged.len() >= MOST_REMEMBERED {
+            scan.paged.clear();
+        }
+        if scan.pages == 0 || self.env.now >= scan.until || !scan.paged.insert(dir.ino) {
+            return;
+        }
         let whole = self.table_of(dir).and_then(|table| table.whole(dir.ino));
         let pages = whole.map(|whole| whole.missing_pages()).unwrap_or_default();
         for query in pages.into_iter().filter(|page| Some(page) != asked).take(self.scan.pages) {
@@ -130,8 +147,6 @@ impl ClientMachine {
     pub(super) fn continue_scan(&mut self, rank: RankId, asked: &Asked, answer: &Answer) {
         if let (Query::Directory { dir, .. } | Query::List { dir, .. }, Answer::Directory(Some(_))) =
             (&asked.query, answer)
-            && self.scan.pages > 0
-            && self.env.now < self.scan.until
         {
             self.fetch_pages((asked.ticket, &asked.caller), Handle { ino: *dir, rank }, None);
         }
