@@ -117,11 +117,18 @@ fn a_scan_of_hard_links_seldom_waits() {
         }
     }
     scene.run_for(seconds(3));
+    let reader = scene.add_client(100_000);
+    for _ in 0..2 {
+        let listing = Read::List { dir: work, after: Name::default(), limit: 1000, attrs: false };
+        scene.by(reader).read(listing).unwrap();
+        scene.run_for(millis(20));
+    }
     let reads = tasks
         .iter()
         .flat_map(|(task, dir)| [lookup(work, task)].into_iter().chain(NAMES.map(|name| lookup(*dir, name))));
-    let misses =
-        reads.filter(|it| !is_cached(&mut scene, it.clone()) && scene.by(A).read(it.clone()).is_ok());
+    let misses = reads.filter(|it| {
+        scene.peek(reader, &Caller::root(), it).is_none() && scene.by(reader).read(it.clone()).is_ok()
+    });
     let misses = misses.count();
     // Earning each directory's page would take four.
     assert!(misses < 2 * TASKS, "{misses}");
