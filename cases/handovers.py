@@ -19,7 +19,7 @@ from pathlib import Path
 from full import OUTPUT, leave_room, make_room, small_pool, soon, waits_for_room
 from locks import end, is_free, outcome, start, within
 from odd_callers import LIBC
-from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, sync, staged
+from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, staged, sync
 
 
 def read_under_the_lock(node, name, offset=0):
@@ -276,7 +276,9 @@ def an_exec_that_closes_a_lock_and_held_bytes_ends(cluster, a, b):
     leave_room(cluster)
     process = start(job)
     assert soon(lambda: was_refused.is_set() or waits_for_room(cluster), 120)
-    staged(not was_refused.is_set(), "the write was so slow that the store refused its beginning before its end had come")
+    staged(
+        not was_refused.is_set(), "the write was so slow that the store refused its beginning before its end had come"
+    )
     make_room(cluster)
     has_ended = soon(lambda: process.exitcode == 0, 120)
     return has_ended, f"the job ended once there was room: {has_ended}"
