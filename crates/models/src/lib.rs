@@ -11,6 +11,7 @@ mod deposits;
 mod early_votes;
 mod fencing;
 mod last_renewal;
+mod levels;
 mod logs;
 mod popular_links;
 mod programs;
