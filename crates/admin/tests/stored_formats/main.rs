@@ -6,6 +6,7 @@
 //! end of an enum, only add lines.
 
 mod layout;
+mod messages;
 
 use std::{collections::BTreeSet, fs, path::Path};
 
@@ -120,27 +121,34 @@ fn keys() -> impl Iterator<Item = String> {
     all.map(|key| format!("[key] {key:?} {:02x}", key.encode().iter().format("")))
 }
 
+/// The next release's file is a copy of this one. Returns its path.
+fn write_draft(name: &str, lines: &BTreeSet<String>) -> String {
+    let draft = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    fs::write(&draft, lines.iter().map(|line| format!("{line}\n")).join("")).unwrap();
+    draft.display().to_string()
+}
+
+/// The name and the lines of each such file in `fixtures/`.
+fn releases(extension: &str) -> Vec<(String, BTreeSet<String>)> {
+    let fixtures = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures")).unwrap();
+    let paths = fixtures.map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.extension().is_some_and(|it| it == extension));
+    let lines = |path: &Path| fs::read_to_string(path).unwrap().lines().map(str::to_owned).collect();
+    paths.map(|path| (path.file_stem().unwrap().display().to_string(), lines(&path))).collect()
+}
+
 #[test]
 fn no_stored_type_of_a_release_has_been_altered() {
     let present = present_layouts();
-    // The next release's file is a copy of this one.
-    let draft = Path::new(env!("CARGO_TARGET_TMPDIR")).join("present.layouts");
-    fs::write(&draft, present.iter().map(|line| format!("{line}\n")).join("")).unwrap();
-
-    let fixtures = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures")).unwrap();
-    let releases = fixtures.map(|entry| entry.unwrap().path());
-    let releases = releases.filter(|path| path.extension().is_some_and(|it| it == "layouts")).collect_vec();
+    let (draft, releases) = (write_draft("present.layouts", &present), releases("layouts"));
     assert!(!releases.is_empty());
-    for release in releases {
-        let released = fs::read_to_string(&release).unwrap();
-        let altered = released.lines().filter(|line| !present.contains(*line)).join("\n");
+    for (release, released) in releases {
+        let altered = released.difference(&present).join("\n");
         assert!(
             altered.is_empty(),
-            "stores of {} have these, which this build would misread:\n{altered}\n\
+            "stores of {release} have these, which this build would misread:\n{altered}\n\
              Add a new row or a last variant instead. If only a name has changed, keep the old one with #[serde(rename)]. \
-             This build's layouts are in {}",
-            release.display(),
-            draft.display()
+             This build's layouts are in {draft}"
         );
     }
 }
