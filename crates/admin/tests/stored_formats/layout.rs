@@ -22,18 +22,30 @@ pub struct Layouts {
     pub lines: BTreeSet<String>,
     /// By enum, the variants that have no line yet.
     unseen: BTreeMap<&'static str, BTreeSet<usize>>,
+    /// By enum, the variants inside which it was first met.
+    ways: BTreeMap<&'static str, Vec<Choice>>,
+    /// Those that the present attempt is inside, and those that lead it to an unseen one.
+    trail: Vec<Choice>,
+    aim: Vec<Choice>,
     rng: SmallRng,
 }
 
+/// An enum, and the number of a variant.
+type Choice = (&'static str, usize);
+
 impl Layouts {
     pub fn new() -> Layouts {
-        Layouts { lines: BTreeSet::new(), unseen: BTreeMap::new(), rng: SmallRng::seed_from_u64(0) }
+        let (lines, unseen, ways, trail, aim) = Default::default();
+        Layouts { lines, unseen, ways, trail, aim, rng: SmallRng::seed_from_u64(0) }
     }
 
     /// Adds `T` and all that it can contain. Each attempt takes one variant of each enum that it meets.
     pub fn add<T: DeserializeOwned>(&mut self, what: &str) {
         for _ in 0..MAX_ATTEMPTS {
             let mut shape = String::new();
+            let unseen = self.unseen.iter().find_map(|(path, numbers)| Some((*path, *numbers.first()?)));
+            self.aim = unseen.map_or(Vec::new(), |goal| [&self.ways[goal.0][..], &[goal]].concat());
+            self.trail.clear();
             // A type may refuse what was made up. Another attempt then has other variants.
             if T::deserialize(Tracer { layouts: self, shape: &mut shape }).is_ok()
                 && self.unseen.values().all(BTreeSet::is_empty)
@@ -170,11 +182,18 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         variants: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let (path, number) = (type_name::<V::Value>(), self.layouts.rng.random_range(0..variants.len()));
-        self.layouts.unseen.entry(path).or_insert_with(|| (0..variants.len()).collect());
+        let (path, Layouts { unseen, ways, trail, aim, rng, .. }) =
+            (type_name::<V::Value>(), &mut *self.layouts);
+        // To follow the aim always might be to recurse for ever.
+        let aimed = aim.iter().find(|(its, _)| *its == path).filter(|_| rng.random_bool(0.8));
+        let number = aimed.map_or_else(|| rng.random_range(0..variants.len()), |(_, number)| *number);
+        unseen.entry(path).or_insert_with(|| (0..variants.len()).collect());
+        ways.entry(path).or_insert_with(|| trail.clone());
+        trail.push((path, number));
         let mut payload = String::new();
         let value =
             visitor.visit_enum(Variant(number, Tracer { layouts: self.layouts, shape: &mut payload }))?;
+        self.layouts.trail.pop();
         self.layouts.unseen.entry(path).and_modify(|unseen| _ = unseen.remove(&number));
         self.define(name, format!("#{number:02} {} {payload}", variants[number]).trim_end());
         Ok(value)
