@@ -11,8 +11,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::Admin;
 
-/// Clients hear of a new standby within two seconds, and then connect to it ahead of need.
+/// By then every client has heard of a daemon that has come back.
 const WHOLE_FOR: Duration = Duration::from_secs(3);
+/// And by then each has a spare connection to a new standby. A rank with many clients waits for that, since their handshakes
+/// would hold up its successor, by half a millisecond each.
+const WHOLE_WITH_SPARES_FOR: Duration = Duration::from_secs(12);
+const MANY_CLIENTS: u64 = 200;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const TELL_AFTER: Duration = Duration::from_secs(5);
 
@@ -26,6 +30,9 @@ pub async fn prepare(admin: &Admin, name: &str, patience: Duration, tell: impl F
         let held = status.living_ranks().find(|it| it.server.as_deref() == Some(name));
         let is_monitor = status.monitors.iter().any(|it| it.name == name);
         let is_known = is_monitor || held.is_some() || status.standbys.iter().any(|it| it.server == name);
+        let is_busy =
+            held.and_then(|it| it.status.as_ref()).is_some_and(|it| it.counters.sessions >= MANY_CLIENTS);
+        let whole_for = if is_busy { WHOLE_WITH_SPARES_FOR } else { WHOLE_FOR };
         if let Some(lack) = lack(&status, is_monitor) {
             ensure!(
                 began.elapsed() < patience,
@@ -35,7 +42,7 @@ pub async fn prepare(admin: &Admin, name: &str, patience: Duration, tell: impl F
                 tell(told.insert(lack));
             }
             whole_since = Instant::now();
-        } else if whole_since.elapsed() >= WHOLE_FOR || (has_moved && held.is_none() && is_known) {
+        } else if whole_since.elapsed() >= whole_for || (has_moved && held.is_none() && is_known) {
             match held {
                 _ if !is_known => {
                     bail!("no monitor or running server is called {name}: see `rankfs upgrade`")
