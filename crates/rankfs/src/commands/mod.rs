@@ -13,6 +13,7 @@ mod down;
 mod du;
 mod find;
 mod fs;
+mod help;
 mod import;
 mod init;
 mod journal;
@@ -49,7 +50,7 @@ use std::{
 };
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use rankfs_admin::runtime::block_on;
 use tracing_subscriber::EnvFilter;
 
@@ -159,7 +160,9 @@ enum Command {
 impl Cli {
     /// Reads this process's arguments. Under the name `mount.rankfs` they are those of a mount helper.
     pub fn from_arguments() -> Cli {
-        Cli::parse_from(mount::translate_helper_call(std::env::args_os().collect()))
+        let arguments = mount::translate_helper_call(std::env::args_os().collect());
+        let matches = help::with_groups(Cli::command()).get_matches_from(arguments);
+        Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
     }
 
     pub fn run(self) -> Result<()> {
