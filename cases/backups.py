@@ -253,12 +253,12 @@ def a_backup_that_is_killed_at_any_step_spoils_none_and_the_next_one_finishes(cl
 
 @case("A2660")
 def a_restore_that_is_killed_can_be_run_again(cluster, a, _):
-    """Each try takes seconds, so RESTORE_STRIDE=1 is for running it by hand."""
+    """Each try takes seconds, so it takes few steps. RESTORE_STEPS="FIRST STRIDE" chooses others."""
     two_trees(cluster, a), back_up(cluster)
     expected, kills = describe(a / "tree"), 0
-    stride = int(os.environ.get("RESTORE_STRIDE", "37"))
+    first, stride = map(int, os.environ.get("RESTORE_STEPS", "40 170").split())
     stop(cluster)
-    for step in range(1, 1000, stride):
+    for step in range(first, 10_000, stride):
         shutil.rmtree(cluster.folder / "cluster/store")
         if not is_killed(cluster, step, "restore", cluster.folder / "backup"):
             break
@@ -308,6 +308,55 @@ def damage_in_a_backup_is_named_is_never_handed_out_and_is_mended_by_the_next(cl
     return len(unreadable) == 1, f"of the large files, these fail: {unreadable}"
 
 
+@case("A2661")
+def damage_in_a_table_that_only_older_backups_need_stops_no_new_one(cluster, a, _):
+    (a / "large").write_bytes(os.urandom(IN_A_BLOCK)), back_up(cluster)
+    tables = list((cluster.folder / "backup").glob("rank.0.table.*"))
+    for number in range(200):
+        if not any(stored(cluster, table.name) for table in tables):
+            break
+        [(a / str(name)).write_text(str(number)) for name in range(20)]
+        run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
+    staged(not any(stored(cluster, table.name) for table in tables), "the tables were never merged")
+    [flip(table) for table in tables]
+    back_up(cluster, "--keep", 1)
+    return "is whole" in (said := back_up(cluster, "--verify")), said
+
+
+@case("A2661")
+def nothing_is_fetched_into_a_backup_and_no_link_leads_its_contents_home(cluster, a, _):
+    script = """rankfs backup backup; refused backup backup --fetch / --to backup/all
+        mkdir a/inside linked; ln -s ../a/inside linked/contents; refused backup linked"""
+    return "this very file system" in (said := shell(cluster, script)) and not os.listdir(a / "inside"), said
+
+
+@case("A2662")
+def a_repair_takes_lost_contents_from_a_backup(cluster, a, _):
+    two_trees(cluster, a), back_up(cluster)
+    expected, older = describe(a / "tree"), stored(cluster, "block.*")
+    run(cluster, "snapshot", "create", "kept")
+    (a / "later").write_bytes(os.urandom(IN_A_BLOCK)), sync(a / "later"), stop(cluster)
+    for number, parts in enumerate(stored(cluster, "block.*") + stored(cluster, "rank.*.pack.*")):
+        (flip if number % 2 else os.unlink)(parts[0])
+    top = start(cluster)
+    report = repair(cluster, "--yes", "--backup", cluster.folder / "backup")
+    run(cluster, "check")
+    wrong = differences(expected, describe(top / "tree")) + differences(
+        expected, describe(mount_snapshot(cluster, "kept") / "tree")
+    )
+    lost = [it["path"] for it in report["lost"]] + report["damaged_snapshots"]
+    return not wrong and lost == ["/later"], wrong or f"{len(older)} blocks came back, and these were lost: {lost}"
+
+
+@case("A2661")
+def backups_go_on_after_a_restore_an_undoing_and_the_loss_of_the_store(cluster, *_):
+    stop(cluster)
+    script = """rankfs up; rankfs backup backup; rankfs down; rankfs restore backup; rankfs restore --undo --yes
+        rankfs up; rankfs backup backup; rankfs down; rm -r cluster/store; rankfs restore backup
+        rankfs up; rankfs fs touch /latest; rankfs backup backup; rankfs backup backup --fetch /latest --to latest"""
+    return shell(cluster, script) and (cluster.folder / "latest").exists(), "the last backup is the latest"
+
+
 @case("A2660")
 def what_the_data_pool_has_lost_pushes_out_no_backup_and_a_restore_mends_it(cluster, a, _):
     (a / "old").write_bytes(old := os.urandom(IN_A_BLOCK)), back_up(cluster, "--keep", 1)
@@ -315,7 +364,7 @@ def what_the_data_pool_has_lost_pushes_out_no_backup_and_a_restore_mends_it(clus
     (a / "new").write_bytes(os.urandom(IN_A_BLOCK)), sync(a / "new")
     [flip(parts[0]) for parts in stored(cluster, "block.*")]
     for _ in range(2):
-        assert ", and 0 more that files need" in refused(cluster, "backup", cluster.folder / "backup")
+        assert "1 in all" in refused(cluster, "backup", cluster.folder / "backup")
     assert len(backups(cluster)) == 3 and not snapshots(cluster)
     stop(cluster)
     assert "--accept-lost-contents" in refused(cluster, "restore", cluster.folder / "backup")
@@ -332,7 +381,8 @@ def a_tree_that_is_left_out_costs_only_the_files_that_have_no_other_name(cluster
     os.link(a / "scratch/twice", a / "twice"), (a / "scratch/twice").rename(a / "scratch/deep/twice")
     words = ["--exclude", "/scratch", "--exclude", "/scratch/deep/"]
     assert "/typo" in refused(cluster, "backup", cluster.folder / "backup", "--exclude", "/typo")
-    back_up(cluster, *words)
+    shell(cluster, f"refused backup {cluster.folder}/backup --exclude scratch", a / "scratch")
+    shell(cluster, f"rankfs backup {cluster.folder}/backup --exclude . --exclude {a}/scratch/deep", a / "scratch")
     assert len(copies(cluster)) == 3
     (a / "scratch/moves").rename(a / "moves"), (a / "scratch/folder").rename(a / "folder")
     back_up(cluster, *words), back_up(cluster, "--verify")

@@ -16,10 +16,13 @@ use rankfs_namespace::rows::{Inode, Key, Place, StoredCounts, Table, decode, is_
 use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId};
 use rankfs_store::SharedStore;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use crate::scan::{HEAD_BYTES, ROWS_PER_PIECE};
 
 pub const UNREADABLE: &str = "a row cannot be read";
+/// Each waits for the store or the disk most of the time, with a block or a piece in memory.
+const THREADS: usize = 32;
 const DIRECTORIES_AT_ONCE: usize = 4096;
 
 pub type Keys = Range<RawKey>;
@@ -34,6 +37,8 @@ pub struct Node {
     pub rank: RankId,
     pub inode: Inode,
     pub counts: Counts,
+    /// As they are stored.
+    pub xattrs: Vec<u8>,
 }
 
 /// A name in a directory.
@@ -43,6 +48,11 @@ pub struct Link {
     pub name: Name,
     pub ino: Ino,
     pub is_directory: bool,
+}
+
+/// Runs `work`, and whatever that does in parallel, on more threads than there are cores.
+pub fn with_threads<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    rayon::ThreadPoolBuilder::new().num_threads(THREADS).build()?.install(work)
 }
 
 pub fn whole(table: Table) -> Keys {
@@ -59,6 +69,21 @@ pub fn rows_of(ino: Ino) -> Keys {
 
 pub fn entries_of(dir: Ino) -> Keys {
     Key::Entry(dir, Name::default()).encode()..Table::Entries.end_of(dir.0)
+}
+
+pub fn entry(dir: Ino, name: &[u8]) -> Keys {
+    let key = Key::Entry(dir, Name::new(name)).encode();
+    let next = [&key[..], &[0]].concat().into();
+    key..next
+}
+
+/// Each of `images`, with only the tables that `others` lack.
+pub fn own_tables(images: &[RankImage], others: &[RankImage]) -> Vec<RankImage> {
+    images.iter().map(|image| image.without_tables_of(of_rank(others, image.rank))).collect()
+}
+
+pub fn of_rank(images: &[RankImage], rank: RankId) -> Option<&RankImage> {
+    images.iter().find(|image| image.rank == rank)
 }
 
 impl Frozen {
@@ -135,8 +160,8 @@ impl Frozen {
     pub fn nodes(&self, inos: impl IntoIterator<Item = Ino>) -> Result<BTreeMap<Ino, Node>> {
         let inos = inos.into_iter().sorted_unstable().dedup();
         let pieces =
-            self.map(inos.map(|ino| Key::Inode(ino).encode()..Key::Target(ino).encode()), |rows| {
-                let (mut nodes, mut home, mut is_sound) = (Vec::new(), None, true);
+            self.map(inos.map(|ino| Key::Inode(ino).encode()..Key::Marks(ino).encode()), |rows| {
+                let (mut nodes, mut home, mut is_sound) = (Vec::<(Ino, Node)>::new(), None, true);
                 rows.visit(|rank, key, value| match Key::decode(key) {
                     Some(Key::Inode(ino)) => match decode(value) {
                         Some(Place::Here(inode)) => is_sound &= home.replace((ino, rank, inode)).is_none(),
@@ -146,8 +171,17 @@ impl Frozen {
                         if let Some((_, _, inode)) = home.take_if(|it| (it.0, it.1) == (ino, rank)) {
                             let counts = decode::<StoredCounts>(value).map(Counts::from);
                             is_sound &= counts
-                                .map(|counts| nodes.push((ino, Node { rank, inode, counts })))
+                                .map(|counts| {
+                                    nodes.push((ino, Node { rank, inode, counts, xattrs: Vec::new() }))
+                                })
                                 .is_some();
+                        }
+                    }
+                    Some(Key::Xattrs(ino)) => {
+                        if let Some((_, node)) =
+                            nodes.last_mut().filter(|it| (it.0, it.1.rank) == (ino, rank))
+                        {
+                            node.xattrs = value.to_vec();
                         }
                     }
                     _ => {}
@@ -178,20 +212,26 @@ impl Frozen {
     pub fn find(&self, path: &[u8]) -> Result<Option<Link>> {
         let mut link = Link { dir: Ino::ROOT, name: Name::default(), ino: Ino::ROOT, is_directory: true };
         for name in path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")) {
-            let key = Key::Entry(link.ino, Name::new(name)).encode();
-            let next = [&key[..], &[0]].concat().into();
-            let Some(found) = self.links([key..next], |_| true)?.pop() else { return Ok(None) };
+            let Some(found) = self.links([entry(link.ino, name)], |_| true)?.pop() else { return Ok(None) };
             link = found;
         }
         Ok(Some(link))
     }
 
-    /// Visits all names below these directories, many at a time, and each directory's after its own.
+    /// Visits all names below these directories, many at a time and each once. Below a single one, each directory's
+    /// own name comes before those in it.
     pub fn walk(&self, mut dirs: Vec<Ino>, mut visit: impl FnMut(Vec<Link>) -> Result<()>) -> Result<()> {
+        // One of them may lie below another.
+        let tops = FxHashSet::from_iter(dirs.iter().copied());
         while !dirs.is_empty() {
             let next = dirs.split_off(dirs.len().saturating_sub(DIRECTORIES_AT_ONCE));
             let links = self.links(next.into_iter().sorted_unstable().dedup().map(entries_of), |_| true)?;
-            dirs.extend(links.iter().filter(|link| link.is_directory).map(|link| link.ino));
+            dirs.extend(
+                links
+                    .iter()
+                    .filter(|link| link.is_directory && !tops.contains(&link.ino))
+                    .map(|link| link.ino),
+            );
             visit(links)?;
         }
         Ok(())

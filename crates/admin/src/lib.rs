@@ -4,6 +4,7 @@ pub mod backup;
 pub mod ceph_key;
 pub mod check;
 mod contents;
+pub mod diff;
 mod external_sort;
 mod frozen;
 pub mod import;

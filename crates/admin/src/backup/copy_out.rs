@@ -23,7 +23,7 @@ use super::{
     Options,
     contents::{
         Catalog,
-        copy::{Base, Copier, Outcome},
+        copy::{Base, Copier, Outcome, Unreadable},
     },
     folder::Folder,
     in_parallel,
@@ -82,7 +82,18 @@ impl CopyOut {
             // The copies are verified, since the originals may have been read differently, or have changed since.
             index.ranks = verified(&index.ranks, &folder.as_store())?;
         } else {
-            (lost, has_read_all) = self.copy_all(&store, &mut index, &meter)?;
+            let (ranks, has_damage) = (index.ranks.clone(), folder.has_damage()?);
+            (lost, has_read_all) = match self.copy_all(&store, &mut index, &meter, has_damage) {
+                Err(error) if !has_damage && !self.earlier.is_empty() && error.is::<Unreadable>() => {
+                    eprintln!(
+                        "rankfs: nothing in {} is taken on trust, since {error:#}",
+                        folder.path().display()
+                    );
+                    index.ranks = ranks;
+                    self.copy_all(&store, &mut index, &meter, true)?
+                }
+                copied => copied?,
+            };
         }
         folder.write_draft(&index)?;
         Ok(Draft { index, new_bytes: meter.copied(), lost, has_read_all })
@@ -93,6 +104,7 @@ impl CopyOut {
         store: &SharedStore,
         index: &mut Index,
         meter: &Meter,
+        rereads: bool,
     ) -> Result<(BTreeSet<String>, bool)> {
         let CopyOut { folder, snapshot, lineage, options, .. } = self;
         if let Some(later) = self.earlier.iter().rfind(|it| it.contents.is_some() && it.age() > index.age()) {
@@ -107,7 +119,6 @@ impl CopyOut {
                 index.contents.as_ref().filter(|it| is_unbroken && it.lineage == *lineage && it.lost == 0)?;
             Some((index, catalog))
         });
-        let rereads = folder.has_damage()?;
         let trusted = last.filter(|(_, catalog)| {
             !rereads && snapshot.time.seconds.abs_diff(catalog.begun_afresh.seconds) < TRUST_SECONDS
         });

@@ -30,13 +30,14 @@ use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags};
 
 use super::{
-    contents::{block_file, left_out::LeftOut, packs_as_store, with_threads},
+    Destination,
+    contents::{block_file, left_out::LeftOut, packs_as_store},
     folder::Folder,
     medium::as_store,
     meter::Meter,
 };
 use crate::{
-    frozen::{Frozen, Node, UNREADABLE, rows_of},
+    frozen::{Frozen, Node, UNREADABLE, rows_of, with_threads},
     local_paths::path_of,
 };
 
@@ -81,9 +82,9 @@ struct Progress {
 }
 
 /// `wanted` is a path from the root of the file system, and `target` the new local name for it.
-pub fn fetch(path: &Path, snapshot: Option<&str>, wanted: &[u8], target: &Path) -> Result<Fetched> {
+pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: &Path) -> Result<Fetched> {
     let opened = Folder::open_to_read(path).and_then(|folder| Ok((folder.backup(snapshot)?, folder)));
-    let (index, folder) = opened.with_context(|| format!("cannot fetch from {}", path.display()))?;
+    let (index, folder) = opened.with_context(|| format!("cannot fetch from {path}"))?;
     let name = &index.snapshot.name;
     let catalog = index.contents.as_ref().with_context(|| format!("{name} has only the metadata"))?;
     ensure!(target.symlink_metadata().is_err(), "{} exists: give a new name", target.display());
@@ -97,9 +98,13 @@ pub fn fetch(path: &Path, snapshot: Option<&str>, wanted: &[u8], target: &Path) 
         target,
     };
     let top = fetcher.rows.find(wanted)?.with_context(|| {
-        format!("{name} has no {}: give a path from the root, with no symbolic link", wanted.escape_ascii())
+        format!("{name} has no {}: give a path with no symbolic link", wanted.escape_ascii())
     })?;
     let beside = target.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    ensure!(
+        !beside.canonicalize().is_ok_and(|it| it.starts_with(folder.path())),
+        "the backup's folder must have nothing else: fetch to another place"
+    );
     let stage = tempfile::Builder::new()
         .prefix(".rankfs-fetch-")
         .permissions(PermissionsExt::from_mode(0o700))

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     contents::CONTENTS,
     index::Index,
-    medium::{Disk, Medium, WHOLE, as_store},
+    medium::{Destination, Medium, WHOLE, as_store},
 };
 
 /// An index has this name, a dot and its snapshot's. One of version 3 has just this, and was its folder's only one.
@@ -44,23 +44,22 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn open_to_write(path: &Path) -> Result<Folder> {
-        let disk = Disk::make(path)?;
+    pub fn open_to_write(destination: &Destination) -> Result<Folder> {
         let is_ours = |name: &String| {
             name.starts_with(OBJECT_PREFIX)
                 || name.starts_with(INDEX)
                 || [MARK, CONTENTS, "lost+found"].contains(&&**name)
         };
-        if let Some(stranger) = disk.names()?.iter().find(|name| !is_ours(name)) {
-            bail!("it has {stranger}, which is no part of a backup: name a new folder");
-        }
-        let medium = Arc::new(disk.lock_to_write()?);
+        let medium = destination.open_to_write(|names| match names.iter().find(|name| !is_ours(name)) {
+            Some(stranger) => bail!("it has {stranger}, which is no part of a backup: name a new folder"),
+            None => Ok(()),
+        })?;
         medium.write(MARK, Bytes::new())?;
         Ok(Folder { medium })
     }
 
-    pub fn open_to_read(path: &Path) -> Result<Folder> {
-        Ok(Folder { medium: Arc::new(Disk::open(path)?.lock_to_read()?) })
+    pub fn open_to_read(destination: &Destination) -> Result<Folder> {
+        Ok(Folder { medium: destination.open_to_read()? })
     }
 
     pub fn path(&self) -> &Path {

@@ -46,18 +46,20 @@ pub use self::{
     fetch::{Fetched, fetch},
     home::update_home,
     index::Index as BackupIndex,
+    medium::Destination,
     replaced::undo_restore,
     restore::{Contents, Present, Restored, restore},
     verify::{Verified, verify},
 };
 use self::{
-    contents::{sweep::sweep, with_threads},
+    contents::sweep::sweep,
     copy_out::{CopyOut, Draft, verified},
     folder::{Backup, Folder},
     index::Index,
 };
 pub(crate) use self::{copies::Copies, restore::is_listening};
 use crate::{
+    frozen::with_threads,
     output::progress,
     repair::silence::{self, Then},
     snapshots,
@@ -95,20 +97,25 @@ pub struct Listed {
 }
 
 /// The backups in a folder, oldest first. It needs no cluster.
-pub fn list(path: &Path) -> Result<Vec<Listed>> {
+pub fn list(path: &Destination) -> Result<Vec<Listed>> {
     let backups = Folder::open_to_read(path).and_then(|folder| folder.backups());
-    Ok(listed(&backups.with_context(|| format!("cannot list {}", path.display()))?))
+    Ok(listed(&backups.with_context(|| format!("cannot list {path}"))?))
 }
 
 /// Needs an administrator's client. The folder must be new or empty, or hold earlier backups.
-pub async fn back_up(dir: &Path, client: &Client, path: &Path, mut options: Options) -> Result<Copied> {
+pub async fn back_up(
+    dir: &Path,
+    client: &Client,
+    path: &Destination,
+    mut options: Options,
+) -> Result<Copied> {
+    ensure!(!options.left_out.contains(&Vec::new()), "to leave everything out, give --metadata-only");
     let config = ClusterConfig::load(dir)?;
     let opened = Folder::open_to_write(path).and_then(|folder| Ok((folder.backups_of(&config.id)?, folder)));
-    let (mut backups, folder) = opened.with_context(|| format!("cannot back up to {}", path.display()))?;
+    let (mut backups, folder) = opened.with_context(|| format!("cannot back up to {path}"))?;
     ensure!(
         !options.metadata_only || backups.iter().all(|backup| backup.index.contents.is_none()),
-        "{} has backups with contents, which those without would push out: name another folder",
-        path.display()
+        "{path} has backups with contents, which those without would push out: name another folder"
     );
     remove_unfinished(client, &folder, &backups).await?;
     if backups.is_empty() {
@@ -181,8 +188,9 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, mut options: Opti
     folder.forget_begun()?;
     if let Some(first) = lost.first() {
         bail!(
-            "the data pool has lost {first}, and {} more that files need: run `rankfs check` and `rankfs repair`. {name} has              all the rest, and no older backup was given up",
-            lost.len() - 1
+            "files need objects that the data pool has lost, {} in all, such as {first}: run `rankfs repair --backup {path}`. {name} has all \
+             the rest, and no older backup was given up",
+            lost.len()
         );
     }
     folder.forget_damage()?;
@@ -207,11 +215,10 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, mut options: Opti
     }
     let bytes = folder.keep_only(&backups)?;
     // That reads every table and lists every block, so a large folder does it only once a week, or to keep fewer.
-    if !options.metadata_only && (has_read_all || keep != kept_so_far) {
-        let freed = free(&backups).await;
-        freed.with_context(|| {
-            format!("{name} is whole, but nothing was freed: run `rankfs backup --verify`")
-        })?;
+    let sweeps = !options.metadata_only && (has_read_all || keep != kept_so_far);
+    if sweeps && let Err(error) = free(&backups).await {
+        _ = folder.note_damage();
+        eprintln!("rankfs: {name} is whole, but no room was freed: run `rankfs backup --verify`: {error:#}");
     }
     Ok(Copied { ranks, bytes, new_bytes, kept: listed(&backups), spared })
 }

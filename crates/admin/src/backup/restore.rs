@@ -23,8 +23,8 @@ use rankfs_rank::{Ledger, replace_all_deposits};
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
 use super::{
-    adoption, claims,
-    contents::{left_out::LeftOut, put_back::put_back, with_threads},
+    Destination, adoption, claims,
+    contents::{left_out::LeftOut, put_back::put_back},
     folder::Folder,
     home, in_parallel,
     index::Index,
@@ -33,6 +33,7 @@ use super::{
 };
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
+    frozen::with_threads,
     repair::silence::{self, Then},
     revocations,
 };
@@ -70,7 +71,7 @@ pub struct Restored {
 /// It blocks the thread, which must not be one that runs async tasks.
 pub fn restore(
     dir: &Path,
-    path: &Path,
+    path: &Destination,
     snapshot: Option<&str>,
     contents: Contents,
     present: Present,
@@ -82,7 +83,7 @@ pub fn restore(
             index.contents.as_ref().map_or_else(|| index.ensure_of(&config.id), |_| Ok(()))?;
             Ok((index, folder))
         })
-        .with_context(|| format!("cannot restore from {}", path.display()))?;
+        .with_context(|| format!("cannot restore from {path}"))?;
     let pools = config.pools().with_reserve();
     if index.contents.is_some() {
         pools.claim_data_if_new()?;
@@ -290,9 +291,12 @@ fn next_generation(
     // A claim may have been lost, and a generation that came twice would give its block ids twice.
     let present = block_on(stored_generation(store));
     let served = block_on(last_epoch(store))?.map(Generation::of);
-    // A new data pool has no claims, and the folder's next backup must come after all that it has.
-    let backed_up =
-        folder.indexes()?.into_iter().filter_map(|it| folder.read_index(it).ok()?.index.map.generation());
+    // A new data pool has no claims, and the folder's next backup must come after all that it has. One from after an undoing
+    // has an earlier generation's epochs, and only its map's version shows the generation that was undone.
+    let versions =
+        folder.indexes()?.into_iter().filter_map(|it| Some(folder.read_index(it).ok()?.index.map.version));
+    let reached = versions.max().unwrap_or_default();
+    let backed_up = (0..=Generation::LAST.0).map(Generation).take_while(|it| it.first_version() <= reached);
     let last = [present, served].into_iter().flatten().chain(backed_up).fold(claimed, Generation::max);
     let last = last.max(index.map.generation().unwrap_or_default());
     ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -14,12 +13,12 @@ use rankfs_proto::block::Block;
 use rayon::prelude::*;
 
 use super::{
+    Destination,
     contents::{
         block_file,
         left_out::LeftOut,
         pack_file,
         put_back::{bytes_needed, each_needed},
-        with_threads,
     },
     copy_out::verified,
     folder::Folder,
@@ -27,7 +26,7 @@ use super::{
     meter::Meter,
     named::Named,
 };
-use crate::frozen::Frozen;
+use crate::frozen::{Frozen, with_threads};
 
 pub struct Verified {
     /// Each backup's name, and what is wrong with it, in words.
@@ -47,7 +46,7 @@ struct Verifier<'a> {
 }
 
 /// The backup of this snapshot, or else all. It leaves a note of any damage, by which the next backup mends what it needs.
-pub fn verify(path: &Path, snapshot: Option<&str>) -> Result<Verified> {
+pub fn verify(path: &Destination, snapshot: Option<&str>) -> Result<Verified> {
     let opened = Folder::open_to_read(path).and_then(|folder| {
         let read = |file: String| (file.clone(), folder.read_index(file).map(|backup| backup.index));
         let indexes = match snapshot {
@@ -57,7 +56,7 @@ pub fn verify(path: &Path, snapshot: Option<&str>) -> Result<Verified> {
         ensure!(!indexes.is_empty(), "it has no finished backup");
         Ok((folder, indexes))
     });
-    let (folder, indexes) = opened.with_context(|| format!("cannot verify {}", path.display()))?;
+    let (folder, indexes) = opened.with_context(|| format!("cannot verify {path}"))?;
     let meter = Meter::new("reading", None);
     let verifier = Verifier { folder: &folder, meter, files: Mutex::default(), blocks: Mutex::default() };
     let without_contents =

@@ -9,7 +9,7 @@ use rankfs_namespace::{
     audit::{Leftovers, used_parts},
     rows::{BlockIds, Key, Outline, decode},
 };
-use rankfs_proto::BlockId;
+use rankfs_proto::{BlockId, block::Block};
 use rankfs_store::SharedStore;
 
 use super::unindexed::Unindexed;
@@ -41,7 +41,7 @@ pub struct Flaw {
     pub lost: Lost,
     pub chunk: Key,
     /// None for a pack, which has all of a chunk's inline bytes or none.
-    pub block: Option<BlockId>,
+    pub block: Option<Block>,
     /// Whether the chunk uses any of the lost bytes, and is no [leftover](Leftovers).
     pub is_needed: bool,
 }
@@ -53,7 +53,7 @@ pub struct Verifier<'a> {
     scope: Scope<'a>,
     unindexed: Option<&'a Unindexed>,
     leftovers: Leftovers,
-    blocks: Vec<((Key, BlockId), Needed)>,
+    blocks: Vec<((Key, Block), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
     /// It looks at nothing more once the store has failed.
     found: Result<Vec<Flaw>>,
@@ -86,8 +86,10 @@ impl<'a> Verifier<'a> {
         self.tails
             .extend(tail.filter(|&it| self.scope.has(&self.packs.name(it), None)).map(|it| (it, raw.into())));
         for part in decode::<Outline>(value).into_iter().flat_map(|outline| used_parts(&outline.extents)) {
-            let (id, needed) = (part.0.name.id, Needed::block(part));
-            self.blocks.extend(self.scope.has(&needed.object, Some(id)).then(|| ((key.clone(), id), needed)));
+            let (block, needed) = (part.0, Needed::block(part));
+            self.blocks.extend(
+                self.scope.has(&needed.object, Some(block.name.id)).then(|| ((key.clone(), block), needed)),
+            );
         }
         if self.blocks.len() + self.tails.len() >= LOOKS_AT_ONCE {
             // Rows are shown from inside a future, and a thread that polls one cannot block on another.
@@ -110,11 +112,10 @@ impl<'a> Verifier<'a> {
 
     fn look(&mut self) -> Result<Vec<Flaw>> {
         let mut found = Vec::new();
-        for ((chunk, id), it, lost) in block_on(find_lost(self.data, self.look, self.blocks.drain(..)))? {
-            if let (Some(unindexed), Some((block, _)), Some(file)) =
-                (self.unindexed, &it.block, chunk.bulk_owner())
+        for ((chunk, block), it, lost) in block_on(find_lost(self.data, self.look, self.blocks.drain(..)))? {
+            if let (Some(unindexed), Some(file)) = (self.unindexed, chunk.bulk_owner())
                 && lost.contains(&ALL)
-                && unindexed.note(self.data, *block, file)?
+                && unindexed.note(self.data, block, file)?
             {
                 continue;
             }
@@ -123,7 +124,7 @@ impl<'a> Verifier<'a> {
                 object: it.object,
                 lost,
                 chunk,
-                block: Some(id),
+                block: Some(block),
             });
         }
         let packs = &self.packs;

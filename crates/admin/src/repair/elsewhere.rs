@@ -31,11 +31,22 @@ pub struct Elsewhere {
     new_flaws: Flaws,
     unopenable: BTreeSet<String>,
     unindexed: BTreeMap<String, (Block, Ino)>,
+    /// The lost blocks and packs that a backup has whole.
+    backed_up: BTreeMap<String, Option<Block>>,
 }
 
 impl Elsewhere {
-    pub fn examine(repair: &Repair, plan: &Plan, seen: Flaws) -> Result<Elsewhere> {
-        let mut found = Elsewhere::default();
+    pub fn examine(
+        repair: &Repair,
+        plan: &Plan,
+        seen: Flaws,
+        backed_up: BTreeMap<String, Option<Block>>,
+    ) -> Result<Elsewhere> {
+        let mut found = Elsewhere { backed_up, ..Elsewhere::default() };
+        found
+            .report
+            .damaged
+            .extend(found.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack)));
         found.has_bad_map = found.note(MAP_OBJECT, block_on(find_damage(&repair.store)), Remedy::Rebuild);
         let problem = block_on(revocations::find_damage(&repair.data))?;
         found.has_bad_revocations = found.note(revocations::OBJECT, problem, Remedy::Rebuild);
@@ -90,7 +101,9 @@ impl Elsewhere {
             unindexed: Some(&repair.unindexed),
         };
         let ranks = (0..).take(map.ranks.len()).collect_vec();
-        let found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
+        let mut found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
+        found.new_flaws.retain(|object, _| !self.backed_up.contains_key(object));
+        found.needed_by.retain(|object, _| !self.backed_up.contains_key(object));
         self.new_flaws = found.new_flaws;
         for (object, ids) in found.needed_by {
             self.report.damaged.push(Damaged::contents(&object, Remedy::GiveUp));
@@ -108,7 +121,9 @@ impl Elsewhere {
 
     /// Whether the rank's holder may have given up on something that is mended here.
     pub fn concerns(&self, rank: RankId) -> bool {
-        self.heirs.contains(&rank) || !self.unopenable.is_empty()
+        self.heirs.contains(&rank)
+            || !self.unopenable.is_empty()
+            || self.backed_up.values().any(Option::is_none)
     }
 
     pub fn mend(&self, repair: &Repair) -> Result<()> {
@@ -125,6 +140,10 @@ impl Elsewhere {
             if let Some(bytes) = unindexed::made_anew(data, block, *file)? {
                 repair.replace(object, &bytes)?;
             }
+        }
+        for (object, block) in &self.backed_up {
+            let copy = repair.copy_of_contents(object, block);
+            repair.replace(object, &copy.with_context(|| format!("the backup has lost {object}"))?)?;
         }
         if self.has_bad_map {
             block_on(map::put_back(store, &record))?;

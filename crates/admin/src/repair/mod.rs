@@ -98,7 +98,8 @@ impl Repair {
     pub fn open(dir: &Path, Options { backups, aside, look }: Options) -> Result<Repair> {
         let (config, now) = (ClusterConfig::load(dir)?, rankfs_net::clock::now().wall);
         let open = |path: &PathBuf| {
-            Copies::open(path, &config.id)
+            crate::backup::Destination::new(path.into(), None, dir)
+                .and_then(|it| Copies::open(&it, &config.id))
                 .with_context(|| format!("cannot use the backup in {}", path.display()))
         };
         let (backups, pools) = (backups.iter().map(open).try_collect()?, config.pools().with_reserve());
@@ -138,15 +139,28 @@ impl Repair {
         let (mut flaws, seemed_lost) = (std::mem::take(&mut plan.flaws), plan.lost_contents.clone());
         let serving = active | &self.unreported_holders(&plan, active)?;
         let is_whole = plan.lost_contents.is_empty() && plan.ranks.values().all(|it| it.harm.is_empty());
-        for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
-            if serving.is_empty() || plan.changed_ranks().is_empty() {
-                break;
+        let confirmed = |mut plan: Plan| {
+            for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
+                if serving.is_empty() || plan.changed_ranks().is_empty() {
+                    break;
+                }
+                plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
             }
-            plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
+            anyhow::Ok(plan)
+        };
+        plan = confirmed(plan)?;
+        let lost =
+            plan.lost_contents.iter().map(|object| (object.clone(), plan.lost_blocks.get(object).copied()));
+        let backed_up = BTreeMap::from_iter(
+            lost.filter(|(object, block)| self.copy_of_contents(object, block).is_some()),
+        );
+        if !backed_up.is_empty() {
+            plan.lost_contents.retain(|object| !backed_up.contains_key(object));
+            plan = confirmed(Plan::make(self, Scope::Only(&plan.lost_contents))?)?;
         }
         // The others were deleted while they were being read.
         flaws.retain(|object, _| !seemed_lost.contains(object) || plan.lost_contents.contains(object));
-        let elsewhere = Elsewhere::examine(self, &plan, flaws)?;
+        let elsewhere = Elsewhere::examine(self, &plan, flaws, backed_up)?;
         let (mut to_refresh, mut to_hold, mut in_memory) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (&rank, salvage) in &plan.ranks {
@@ -355,6 +369,13 @@ impl Repair {
     fn record(&self) -> Result<Record> {
         block_on(map::best_record(&self.store))?
             .context("no copy of the rank map can be read, so nothing says which ranks there are: use `rankfs restore`")
+    }
+
+    /// Of a block, or else of a pack.
+    fn copy_of_contents(&self, object: &str, block: &Option<rankfs_proto::block::Block>) -> Option<Bytes> {
+        self.backups
+            .iter()
+            .find_map(|backup| block.as_ref().map_or_else(|| backup.pack(object), |it| backup.block(it)))
     }
 
     fn copy_of(&self, object: &str) -> Option<Bytes> {

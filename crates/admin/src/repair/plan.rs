@@ -48,6 +48,8 @@ pub struct Plan {
     pub mended: Mended,
     /// Packs and blocks.
     pub lost_contents: BTreeSet<String>,
+    /// The blocks among those.
+    pub lost_blocks: BTreeMap<String, rankfs_proto::block::Block>,
     /// The damage in those, and in parts of blocks that no file uses.
     pub flaws: Flaws,
 }
@@ -88,6 +90,7 @@ impl Plan {
         let mut survey = Survey::new(ranks.iter().map(|(&rank, it)| (rank, health_of(it))).collect());
         let (mut clues, mut lost_contents) = (ExternalSort::new(), BTreeSet::new());
         let (mut lost_rows, mut flaws) = (BTreeMap::<_, Vec<_>>::new(), Flaws::new());
+        let mut lost_blocks = BTreeMap::new();
         let progress =
             ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
         for (&rank, salvage) in &mut ranks {
@@ -135,11 +138,13 @@ impl Plan {
                 if !is_needed {
                     continue;
                 }
+                lost_blocks.extend(block.map(|block| (object.clone(), block)));
                 lost_contents.insert(object);
                 if block.is_none() {
                     lost_rows.entry(rank).or_default().push(Bytes::copy_from_slice(&chunk.encode()));
                 }
-                let clue = block.map_or(Clue::Lost(rank, chunk.clone()), |id| Clue::LostBytes(id, lost));
+                let clue =
+                    block.map_or(Clue::Lost(rank, chunk.clone()), |it| Clue::LostBytes(it.name.id, lost));
                 keep(chunk.bulk_owner().zip(Some(clue)))?;
             }
         }
@@ -188,6 +193,7 @@ impl Plan {
             lost_rows,
             mended,
             lost_contents,
+            lost_blocks,
             flaws,
         })
     }

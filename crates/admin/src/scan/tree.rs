@@ -28,6 +28,10 @@ pub struct Top {
 }
 
 impl Top {
+    pub fn into_path(self) -> Vec<u8> {
+        self.path
+    }
+
     pub fn shown_as(self, path: &[u8]) -> Top {
         Top { shown: Some(path.strip_suffix(b"/").unwrap_or(path).to_vec()), ..self }
     }

@@ -1,9 +1,7 @@
 //! `rankfs backup`: copies the file system to a folder while the cluster serves, and reads such folders.
 
 use std::{
-    ffi::OsString,
     num::{NonZeroU16, NonZeroU64},
-    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
 };
 
@@ -11,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::BinaryBytes;
 use itertools::Itertools;
 use rankfs_admin::{
-    backup::{self, Copied, Fetched, Listed, Options, Verified, back_up},
+    backup::{self, Copied, Destination, Fetched, Listed, Options, Verified, back_up},
     local_paths::refuse_users_links,
     output::{say, table},
 };
@@ -25,20 +23,23 @@ const MOST_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A later backup to the same folder copies only what that lacks, so one that was interrupted goes on where it \
-    stopped.\nThe folder gives up its oldest backups by itself. --list, --verify and --fetch need no cluster.",
+    after_help = format!("A later backup to the same folder copies only what that lacks, so one that was interrupted goes on where it \
+    stopped.\nThe folder gives up its oldest backups by itself. --list, --verify and --fetch need no cluster.\n\
+    S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_REGION.\n\n{}", typed_path::HELP),
     group = clap::ArgGroup::new("reading").args(["list", "verify", "fetch"]).conflicts_with_all(["metadata_only", "exclude", "keep", "rate"]),
     group = clap::ArgGroup::new("of_one").args(["verify", "fetch"]),
 )]
 pub struct Args {
-    /// A folder outside the file system: a new one, or one with earlier backups
+    /// A folder outside the file system, or s3://BUCKET/FOLDER: a new one, or one with earlier backups
     folder: PathBuf,
+    #[command(flatten)]
+    key: Key,
     /// Copy no contents. A snapshot then keeps them in the data pool, and they are lost with that
     #[arg(long)]
     metadata_only: bool,
-    /// Leave out the contents of the files below this directory, which is a path from the root. It may be repeated
+    /// Leave out the contents of the files below this directory. It may be repeated
     #[arg(long, value_name = "PATH", conflicts_with = "metadata_only")]
-    exclude: Vec<OsString>,
+    exclude: Vec<PathBuf>,
     /// How many backups the folder keeps from now on [default: 7, and all that were its latest in the last two days]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..MAX_SNAPSHOTS as i64))]
     keep: Option<u16>,
@@ -51,15 +52,22 @@ pub struct Args {
     /// Make none, and read every byte of those that it has against its digest
     #[arg(long)]
     verify: bool,
-    /// Make none, and copy this file or tree out of the latest. It is a path from the root
+    /// Make none, and copy this file or tree out of the latest
     #[arg(long, value_name = "PATH", requires = "to")]
-    fetch: Option<OsString>,
+    fetch: Option<PathBuf>,
     /// The new local name for what is fetched
     #[arg(long, value_name = "NEW", requires = "fetch")]
     to: Option<PathBuf>,
     /// Which backup to verify or fetch from, by the name that --list shows
     #[arg(long, value_name = "NAME", requires = "of_one")]
     snapshot: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Key {
+    /// For S3: the key that encrypts the tables. The first backup makes it [default: backup.key in the cluster's folder]
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
 }
 
 fn rate(text: &str) -> Result<NonZeroU64> {
@@ -71,29 +79,42 @@ fn rate(text: &str) -> Result<NonZeroU64> {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let Args { folder, metadata_only, exclude, keep, rate, snapshot, .. } = args;
-    refuse_users_links(&folder)?;
+    let folder = Destination::new(folder, args.key.key, dir)?;
+    refuse_users_links(&folder.local_paths()[0])?;
     if args.list {
         return spawn_blocking(move || list(&folder)).await?;
     } else if args.verify {
         return spawn_blocking(move || verify(&folder, snapshot.as_deref())).await?;
     } else if let Some((path, to)) = args.fetch.zip(args.to) {
-        return spawn_blocking(move || fetch(&folder, snapshot.as_deref(), path.as_bytes(), &to)).await?;
+        let path = typed_path::resolve_alone(dir, "admin", &path)
+            .await
+            .with_context(|| format!("cannot fetch {path:?}"))?;
+        return spawn_blocking(move || fetch(&folder, snapshot.as_deref(), &path, &to)).await?;
     }
-    typed_path::refuse_own_mounts(dir, &folder)
-        .with_context(|| format!("cannot back up to {}", folder.display()))?;
-    let left_out = exclude.into_iter().map(OsString::into_vec).collect();
-    let options =
-        Options { metadata_only, keep: keep.and_then(NonZeroU16::new), left_out, bytes_per_second: rate };
+    for path in folder.local_paths() {
+        refuse_users_links(&path)?;
+        typed_path::refuse_own_mounts(dir, &path)
+            .with_context(|| format!("cannot use {}", path.display()))?;
+    }
     session::as_admin(dir, async |paths| {
+        let mut left_out = Vec::new();
+        for path in &exclude {
+            let top = typed_path::top_of_scan(paths, path).await.with_context(|| format!("cannot leave out {path:?}"))?;
+            left_out.push(top.into_path());
+        }
+        let options = Options { metadata_only, keep: keep.and_then(NonZeroU16::new), left_out, bytes_per_second: rate };
         let Copied { ranks, kept, bytes, new_bytes, spared } =
-            back_up(dir, paths.client(), &folder, options.clone()).await?;
+            back_up(dir, paths.client(), &folder, options).await?;
         for name in spared {
             eprintln!(
                 "rankfs: a backup that this folder has given up was made in another. Its snapshot {name} stays: \
                  remove it if that folder is gone"
             );
         }
-        let (folder, name) = (folder.display(), &kept[kept.len() - 1].snapshot.name);
+        if let Some(key) = folder.key_file() {
+            say(format_args!("Nothing can be restored without the key {}: keep a copy of it off the site.", key.display()))?;
+        }
+        let name = &kept[kept.len() - 1].snapshot.name;
         say(match metadata_only {
             true => format!(
                 "{folder} has the metadata of {ranks} ranks, in {} MiB. The snapshot {name} keeps the files' contents for it.",
@@ -106,9 +127,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     .await
 }
 
-fn list(folder: &Path) -> Result<()> {
+fn list(folder: &Destination) -> Result<()> {
     let backups = backup::list(folder)?;
-    ensure!(!backups.is_empty(), "{} has no finished backup", folder.display());
+    ensure!(!backups.is_empty(), "{folder} has no finished backup");
     if backups.iter().all(|backup| backup.contents.is_none()) {
         return say(snapshot::as_table(&backups.into_iter().map(|backup| backup.snapshot).collect_vec()));
     }
@@ -127,7 +148,7 @@ fn list(folder: &Path) -> Result<()> {
     say(table(["NAME", "TAKEN", "CONTENTS"], backups.into_iter().map(row)))
 }
 
-fn verify(folder: &Path, snapshot: Option<&str>) -> Result<()> {
+fn verify(folder: &Destination, snapshot: Option<&str>) -> Result<()> {
     let Verified { backups, without_contents, bytes } = backup::verify(folder, snapshot)?;
     for (name, problems) in &backups {
         match problems.len() {
@@ -150,7 +171,7 @@ fn verify(folder: &Path, snapshot: Option<&str>) -> Result<()> {
     say(format_args!("{} were read.", BinaryBytes(bytes)))
 }
 
-fn fetch(folder: &Path, snapshot: Option<&str>, path: &[u8], to: &Path) -> Result<()> {
+fn fetch(folder: &Destination, snapshot: Option<&str>, path: &[u8], to: &Path) -> Result<()> {
     refuse_users_links(to)?;
     let Fetched { names, bytes, problems } = backup::fetch(folder, snapshot, path, to)?;
     problems.iter().for_each(|problem| eprintln!("rankfs: {problem}"));

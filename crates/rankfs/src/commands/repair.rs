@@ -240,7 +240,11 @@ fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Re
              and take a backup."
         )),
         _ => {
-            let may_help = !has_backup && report.damaged.iter().any(|it| it.object.contains(".table."));
+            let may_help = !has_backup
+                && report
+                    .damaged
+                    .iter()
+                    .any(|it| [".table.", ".pack.", "block."].iter().any(|kind| it.object.contains(kind)));
             let hint = if may_help { " With --backup FOLDER it may lose less." } else { "" };
             say(format_args!("Nothing was changed. Add --yes to repair this, with {losses} losses.{hint}"))
         }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use rankfs_admin::{
-    backup::{Contents, Present, Restored, restore, undo_restore},
+    backup::{Contents, Destination, Present, Restored, restore, undo_restore},
     output::say,
 };
 use rankfs_proto::snapshot::RESTORED;
@@ -19,9 +19,11 @@ use tokio::task::spawn_blocking;
     A backup of only the metadata needs the cluster and the data pool that it was made from."
 )]
 pub struct Args {
-    /// A folder that `rankfs backup` has filled
+    /// A folder, or s3://BUCKET/FOLDER, that `rankfs backup` has filled
     #[arg(required_unless_present = "undo")]
     folder: Option<PathBuf>,
+    #[command(flatten)]
+    key: super::backup::Key,
     /// Which of its backups, by the name that `rankfs backup --list` shows [default: the latest]
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
@@ -39,7 +41,10 @@ pub struct Args {
     undo: bool,
 }
 
-pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents, yes, .. }: Args) -> Result<()> {
+pub async fn run(
+    dir: &Path,
+    Args { folder, key, snapshot, accept_lost_contents, yes, .. }: Args,
+) -> Result<()> {
     // `rankfs down` stops the Ceph that `rankfs up` made, too.
     if let Ok(local) = LocalCluster::open(dir, Launch::lasting()?) {
         local.start_store().await?;
@@ -51,6 +56,7 @@ pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents, yes,
             "The file system is as it was before the restore. Start the cluster, run `rankfs check`, and mount afresh.",
         );
     };
+    let folder = Destination::new(folder, key.key, &dir)?;
     let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
     let present = if yes { Present::Erase } else { Present::Keep };
     let Restored { snapshot, ranks, can_be_undone, has_contents, left_out } =

@@ -1,11 +1,12 @@
-//! `rankfs snapshot`: takes, lists, schedules and removes snapshots of the whole file system.
+//! `rankfs snapshot`: takes, lists, compares, schedules and removes snapshots of the whole file system.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use jiff::SignedDuration;
 use rankfs_admin::{
-    output::{say, table},
+    diff::{Diff, diff},
+    output::{print_bytes, say, table},
     snapshots,
 };
 use rankfs_client::Client;
@@ -16,7 +17,7 @@ use rankfs_proto::{
 };
 use serde_json::json;
 
-use super::{Format, session};
+use super::{Format, session, values::printable};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -36,6 +37,16 @@ pub enum Args {
         /// The credential to ask with [default: client, or admin if only that one is there]
         #[arg(long, value_name = "NAME")]
         credential: Option<String>,
+    },
+    /// Print each path that the second has made or changed, from the root, as `rsync --files-from` takes them
+    Diff {
+        from: String,
+        to: String,
+        /// End each path with a zero byte, for `rsync --from0`. A name with a line break needs it
+        #[arg(short = '0', long, conflicts_with = "json")]
+        print0: bool,
+        #[command(flatten)]
+        format: Format,
     },
     // A new cluster has no schedule. With one, what was deleted by mistake can be brought back. It is off because
     // snapshots keep deleted data in the store, and slow calls: with one every 2 s, the p99 of reads was 98 to 134
@@ -81,6 +92,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Args::List { format, .. } => {
             show(snapshots::ask(paths.client(), SnapshotRequest::List).await?, format)
         }
+        Args::Diff { from, to, print0, format } => show_diff(diff(paths.client(), from, to).await?, *print0, format),
         Args::Schedule { every, keep, format, .. } => schedule(paths.client(), *every, *keep, format).await,
     })
     .await
@@ -114,6 +126,33 @@ async fn schedule(client: &Client, every: Option<u64>, keep: Option<u16>, format
         tell_of(&schedules);
     }
     Ok(())
+}
+
+fn show_diff(Diff { made, changed, removed, renamed }: Diff, print0: bool, format: &Format) -> Result<()> {
+    if format.json {
+        let [made, changed, removed] =
+            [&made, &changed, &removed].map(|it| Vec::from_iter(it.iter().map(|it| printable(it))));
+        let renamed =
+            renamed.iter().map(|(from, to)| json!({ "from": printable(from), "to": printable(to) }));
+        return say(
+            json!({ "made": made, "changed": changed, "removed": removed, "renamed": Vec::from_iter(renamed) }),
+        );
+    }
+    // For `/`, rsync would copy all that is in the root.
+    let paths =
+        made.iter().chain(&changed).chain(renamed.iter().map(|(_, to)| to)).filter(|path| *path != b"/");
+    let mut text = Vec::new();
+    for path in BTreeSet::from_iter(paths) {
+        let is_one_line = !path.contains(&b'\n') && !path.contains(&b'\r');
+        ensure!(
+            print0 || is_one_line,
+            "{} has a line break: give --print0, and `rsync --from0`",
+            printable(path)
+        );
+        text.extend_from_slice(path);
+        text.push(if print0 { 0 } else { b'\n' });
+    }
+    print_bytes(&text)
 }
 
 fn seconds(interval: &str) -> Result<u64> {

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     backup::{folder::Folder, meter::Meter},
-    frozen::{Frozen, Keys, everything, rows_of},
+    frozen::{Frozen, Keys, everything, of_rank, own_tables, rows_of},
 };
 
 /// A whole backup that the next one builds on.
@@ -46,6 +46,11 @@ pub struct Outcome {
     pub lost: BTreeSet<String>,
 }
 
+/// The fault may be in the folder's copy alone, and in a table that the new backup does not even need.
+#[derive(Debug, thiserror::Error)]
+#[error("a table cannot be read")]
+pub struct Unreadable;
+
 /// What one piece of some tables points to.
 #[derive(Default)]
 struct Survey {
@@ -53,22 +58,13 @@ struct Survey {
     block_bytes: u64,
 }
 
-/// Each of `images`, with only the tables that `others` lack.
-pub fn own_tables(images: &[RankImage], others: &[RankImage]) -> Vec<RankImage> {
-    images.iter().map(|image| image.without_tables_of(of_rank(others, image.rank))).collect()
-}
-
-fn of_rank(images: &[RankImage], rank: RankId) -> Option<&RankImage> {
-    images.iter().find(|image| image.rank == rank)
-}
-
 impl Copier<'_> {
     /// The folder must have the tables already, and reading those verifies their copies. The images are left with just the
     /// packs that they point into.
     pub fn copy(&self, ranks: &mut [RankImage], base: Option<Base>, trees: &[Vec<u8>]) -> Result<Outcome> {
         let (tables, earlier) = (self.folder.as_store(), base.as_ref().map_or(&[][..], |base| base.ranks));
-        let all = Frozen::open(ranks, &tables)?;
-        let left_out = LeftOut::find(&all, trees)?;
+        let all = Frozen::open(ranks, &tables).context(Unreadable)?;
+        let left_out = LeftOut::find(&all, trees).context(Unreadable)?;
         let new = Frozen::open(&own_tables(ranks, earlier), &tables)?;
         let (mut added, mut pieces, mut block_bytes) = (BTreeMap::new(), Vec::new(), 0);
         for (piece, survey) in new.pieces([everything()]).into_iter().zip(surveys(&new, &left_out)?) {
@@ -77,12 +73,12 @@ impl Copier<'_> {
             add_up(&mut added, survey);
         }
         let mut dropped = BTreeMap::new();
-        let old = Frozen::open(&own_tables(earlier, ranks), &tables)?;
+        let old = Frozen::open(&own_tables(earlier, ranks), &tables).context(Unreadable)?;
         surveys(&old, &left_out)?.into_iter().for_each(|survey| add_up(&mut dropped, survey));
         for image in ranks.iter_mut() {
             let [added, dropped] =
                 [&mut added, &mut dropped].map(|it| it.remove(&image.rank).unwrap_or_default());
-            image.recount_packs(of_rank(earlier, image.rank), added, dropped)?;
+            image.recount_packs(of_rank(earlier, image.rank), added, dropped).context(Unreadable)?;
         }
 
         let known = |pack: &String, length: u32| {
@@ -113,8 +109,10 @@ impl Copier<'_> {
             lost.extend(found.collect::<Result<Vec<_>>>()?.into_iter().flatten());
         }
         lost.extend(self.copy_blocks(&new, &pieces, &all, &left_out)?);
-        if let Some(base) = &base {
-            let taken_in = all.pieces(LeftOut::of(self.folder, base.catalog)?.rows_taken_in_by(&left_out));
+        if let Some(base) = base.filter(|base| !base.ranks.is_empty()) {
+            let taken_in = all.pieces(
+                LeftOut::of(self.folder, base.catalog).context(Unreadable)?.rows_taken_in_by(&left_out),
+            );
             lost.extend(self.copy_blocks(&all, &taken_in, &all, &left_out)?);
         }
         Ok(Outcome { packs, left_out, lost })
@@ -198,7 +196,7 @@ fn surveys(rows: &Frozen, left_out: &LeftOut) -> Result<Vec<Survey>> {
         });
         Ok(survey)
     });
-    surveys.context("a table is damaged, so the earlier backups stay")
+    surveys.context(Unreadable)
 }
 
 fn add_up(total: &mut BTreeMap<RankId, PackUse>, survey: Survey) {

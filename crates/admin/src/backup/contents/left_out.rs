@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use itertools::Itertools;
 use rankfs_namespace::rows::{Key, Table};
 use rankfs_proto::Ino;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,28 +29,11 @@ pub fn file_of(hash: u64) -> String {
 impl LeftOut {
     /// It reads all the names in those trees.
     pub fn find(rows: &Frozen, trees: &[Vec<u8>]) -> Result<LeftOut> {
-        let mut tops = Vec::new();
-        for path in trees {
-            let shown = path.escape_ascii();
-            let top = rows.find(path)?.filter(|link| link.is_directory).with_context(|| {
-                format!("cannot leave out {shown}: give a directory's path from the root of the file system, with no symbolic link")
-            })?;
-            ensure!(top.ino != Ino::ROOT, "to leave everything out, give --metadata-only");
-            tops.push(top.ino);
-        }
-        // One tree may lie in another, and no name may count twice.
-        let names = |path: &[u8]| {
-            let names = path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
-            names.map(<[u8]>::to_vec).collect_vec()
-        };
-        let is_inner = |path: &[u8]| {
-            trees.iter().map(|it| names(it)).any(|it| names(path)[..names(path).len() - 1].starts_with(&it))
-        };
-        let tops: FxHashSet<_> =
-            trees.iter().zip(tops).filter(|(path, _)| !is_inner(path)).map(|(_, top)| top).collect();
-
+        // One that has been removed or renamed since it was named leaves nothing out.
+        let tops: Vec<_> = trees.iter().filter_map(|path| rows.find(path).transpose()).try_collect()?;
+        let tops = tops.into_iter().filter(|top| top.is_directory).map(|top| top.ino);
         let (mut left_out, mut names_met) = (LeftOut::default(), FxHashMap::<Ino, u32>::default());
-        rows.walk(tops.into_iter().collect(), |links| {
+        rows.walk(tops.unique().collect(), |links| {
             let files = links.iter().filter(|link| !link.is_directory).map(|link| link.ino);
             let nodes = rows.nodes(files.clone())?;
             for (ino, node) in files.filter_map(|ino| Some((ino, nodes.get(&ino)?))) {

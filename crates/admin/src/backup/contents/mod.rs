@@ -24,8 +24,6 @@ use super::{folder::Folder, medium::as_store};
 
 /// The folder that has them all. No earlier release backs up to a place that has this name.
 pub const CONTENTS: &str = "contents";
-/// Each waits for the store or the disk most of the time, with one block in memory.
-const THREADS: usize = 32;
 /// So many pieces' lists of blocks are in memory at once.
 const PIECES_AT_ONCE: usize = 8;
 const TRIES: u32 = 5;
@@ -63,17 +61,17 @@ pub fn pack_file(pack: &str, hash: u64) -> String {
     format!("{CONTENTS}/packs/{pack}.{hash:016x}")
 }
 
+/// Whether the file is as the data pool has it, so that it tells nothing to whoever lacks the tables.
+pub fn is_encrypted(file: &str) -> bool {
+    file.strip_prefix(CONTENTS).is_some_and(|it| it.starts_with("/blocks/") || it.starts_with("/packs/"))
+}
+
 /// Under the names that they have in the data pool.
 pub fn packs_as_store(folder: &Folder, packs: BTreeMap<String, u64>) -> SharedStore {
     let medium = folder.medium.clone();
     as_store(move |pack, range| {
         medium.read(&pack_file(pack, *packs.get(pack).ok_or(io::ErrorKind::NotFound)?), range)
     })
-}
-
-/// Runs `work`, and whatever that does in parallel, on more threads than there are cores.
-pub fn with_threads<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    rayon::ThreadPoolBuilder::new().num_threads(THREADS).build()?.install(work)
 }
 
 /// Blocks, each with its file and the ranges of it that the file uses.

@@ -10,13 +10,13 @@ use std::{
 use anyhow::{Context, Result};
 use rankfs_namespace::rows::Table;
 
-use super::{CONTENTS, block_in, copy::own_tables, left_out, pack_file};
+use super::{CONTENTS, block_in, left_out, pack_file};
 use crate::{
     backup::{
         folder::{Backup, Folder},
         named::Named,
     },
-    frozen::{Frozen, whole},
+    frozen::{Frozen, own_tables, whole},
 };
 
 /// `backups` are all that the folder has. Returns how many bytes it has freed.

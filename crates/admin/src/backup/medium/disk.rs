@@ -53,8 +53,7 @@ impl Disk {
     }
 
     pub fn lock_to_write(mut self) -> Result<Disk> {
-        let lock = self.lock.insert(create(&self.place(LOCK))?);
-        flock(lock, FlockOperation::NonBlockingLockExclusive).map_err(explain_lock)?;
+        self.lock = Some(lock_alone(&self.place(LOCK))?);
         Ok(self)
     }
 
@@ -164,6 +163,12 @@ impl Medium for Disk {
             false => Err(io::Error::other("it has been removed, moved or unmounted meanwhile")),
         }
     }
+}
+
+pub fn lock_alone(path: &Path) -> Result<File> {
+    let lock = create(path)?;
+    flock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(explain_lock)?;
+    Ok(lock)
 }
 
 fn explain_lock(error: Errno) -> anyhow::Error {
