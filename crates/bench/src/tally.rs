@@ -47,7 +47,7 @@ pub struct Tally {
     pub generator_pause: Micros,
     /// As the client library counts them. Other clients cannot say.
     pub requests: u64,
-    /// Those of them that went to other ranks because a directory's own was slow.
+    /// Queries that went to other ranks because a directory's own was slow. They do no work, so they are not among the requests.
     #[serde(default)]
     pub shadow_queries: u64,
     pub problems: Problems,

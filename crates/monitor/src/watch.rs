@@ -288,7 +288,8 @@ impl Watch {
     /// idle standby is punctual only until it is given the rank. So lateness that other holders share is not counted.
     /// Stalls always are, since they strike the idle and the busy alike. See journal 310.
     fn running_time(&self, server: &ServerId, watched: &Watched) -> Duration {
-        if watched.holds_rank && watched.gaps.lags() && self.most_other_holders_lag(server) {
+        let is_common = || watched.holds_rank && watched.gaps.lags() && self.most_other_holders_lag(server);
+        if watched.is_behind_a_full_link() || is_common() {
             watched.gaps.unstalled_time()
         } else {
             watched.gaps.running_time()
@@ -316,6 +317,7 @@ impl Watch {
 
     fn health(&self, now: Instant, server: &ServerId, watched: &Watched, silence: Duration) -> Health {
         let clock = self.clock(now);
+        let silence = if watched.is_behind_a_full_link() { LONGEST_SILENCE } else { silence };
         if watched.is_alive(now) {
             let confirmed = |since| clock >= self.grace_until && clock - since >= CONFIRM;
             if watched.lost_after.is_some_and(confirmed) {
@@ -345,6 +347,10 @@ impl Watch {
 impl Watched {
     fn is_alive(&self, now: Instant) -> bool {
         self.connections > 0 && now - self.heard_at < DOUBT
+    }
+
+    fn is_behind_a_full_link(&self) -> bool {
+        self.beacon.as_deref().is_some_and(Beacon::is_behind_a_full_link)
     }
 
     fn note_gap(&mut self, clock: Duration, stood_still: Duration) {

@@ -96,6 +96,25 @@ pub struct LoadReport {
     /// The time that it covers.
     pub span: Duration,
     pub tallies: Vec<(u32, Option<Tag>, Tally)>,
+    /// Of all users.
+    pub calls: Box<CallTimes>,
+}
+
+/// How many calls took up to each of [`CallTimes::BOUNDS`] and more than the one before, and then how many took longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallTimes(pub [u64; CallTimes::BOUNDS.len() + 1]);
+
+impl CallTimes {
+    /// In microseconds.
+    pub const BOUNDS: [u64; 9] = [300, 1_000, 3_000, 10_000, 30_000, 100_000, 500_000, 2_000_000, 10_000_000];
+
+    pub fn note(&mut self, took: Duration) {
+        self.0[CallTimes::BOUNDS.partition_point(|&bound| u128::from(bound) < took.as_micros())] += 1;
+    }
+
+    pub fn add(&mut self, other: CallTimes) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum = sum.wrapping_add(count));
+    }
 }
 
 /// What one user's job has sent, moved and waited.

@@ -35,6 +35,10 @@ impl Message {
         matches!(self, Message::ToRank(ToRank::Query { query: Sealed { .. } | Layouts { .. }, .. }))
     }
 
+    pub fn is_renewal(&self) -> bool {
+        matches!(self, Message::ToRank(ToRank::Renew { .. }))
+    }
+
     /// Nobody waits for it, so it had better share a packet with the next.
     pub fn can_wait(&self) -> bool {
         matches!(self, Message::ToRank(ToRank::Release(_)))

@@ -192,6 +192,36 @@ pub struct Leased<T> {
 pub struct Node {
     pub core: Leased<Core>,
     pub counts: Option<Leased<Counts>>,
+    /// The ranks that keep a shadow of this directory. It is only a hint, which no revoke keeps true.
+    pub shadows: RankMask,
+}
+
+/// A set of ranks in one word. Beyond 64 ranks, it may seem to have some that were never put in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankMask(u64);
+
+impl RankMask {
+    pub const ALL: RankMask = RankMask(u64::MAX);
+
+    pub fn with(self, rank: RankId) -> RankMask {
+        RankMask(self.0 | 1 << (rank % 64))
+    }
+
+    pub fn has(self, rank: RankId) -> bool {
+        self.with(rank) == self
+    }
+
+    pub fn and(self, other: RankMask) -> RankMask {
+        RankMask(self.0 | other.0)
+    }
+
+    pub fn covers(self, other: RankMask) -> bool {
+        self.and(other) == self
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,6 +57,9 @@ pub const MAX_CANDIDATES: usize = 4 << 10;
 /// learning that it has answered all that was asked before its latest renewal or its welcome.
 pub const BLIND_RENEWALS: u32 = 3;
 
+/// Fewer [delayed](ToRank::Delayed) sessions than this cannot have filled a link's queue with a packet each.
+pub const LEAST_DELAYED_CROWD: u32 = 32;
+
 pub type RequestId = u64;
 
 /// The changes that the client knows to be safe. It never sends them again, so the rank may forget their results.
@@ -361,6 +364,8 @@ pub enum ToRank {
     },
     /// The lines that were buffered under the lease have been committed, and no more will be buffered.
     ReleaseLog(Ino),
+    /// Its renewals take much longer than they did, as behind an overfull link.
+    Delayed,
 }
 
 /// Tells a recall from the others that one holder of a rank has made.
@@ -523,6 +528,10 @@ pub enum ToClient {
     RecallLog {
         file: Ino,
         is_moving: bool,
+    },
+    /// So many sessions have lately said that they are `Delayed`. It answers that, and any renewal while they are a crowd.
+    Delayed {
+        sessions: u32,
     },
 }
 

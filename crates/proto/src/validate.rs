@@ -91,6 +91,7 @@ impl ToRank {
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready
             | ToRank::Rests
+            | ToRank::Delayed
             | ToRank::Knows { .. }
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }

@@ -83,7 +83,7 @@ impl Library {
     pub fn counters(&self) -> Counters {
         let stats = self.0.client().stats();
         Counters {
-            requests: stats.requests_sent,
+            requests: stats.requests_sent - stats.shadow_queries,
             shadow_queries: stats.shadow_queries,
             evictions: stats.evictions,
             capabilities: stats.capabilities,

@@ -14,11 +14,14 @@ use rankfs_proto::{
 
 use super::{
     appeals::APPEAL_AFTER,
+    congestion::Congestion,
     deadlines::HoldersClock,
     env::{Env, Peer, backoff},
 };
 
 const CLOSEST_RENEWALS: Duration = CACHE_LEASE.checked_div(2).unwrap();
+/// A renewal that is due this soon goes now, if it can share a request's packet.
+const EARLY_WITH_A_REQUEST: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(800);
 /// How long a hello or a renewal may go unanswered. A dead path breaks the connection much sooner, and a
@@ -67,6 +70,14 @@ pub(super) struct Link {
     is_resting: bool,
     /// When the last change was sent that stands for a renewal.
     changed_at: Instant,
+    /// When the regular renewal is due, as of the last tick.
+    renewal_due_at: Instant,
+    /// A request has just left, and a renewal is to follow it.
+    renews_now: bool,
+    /// When the last request was sent, and whether something else waits to go with the next.
+    requested_at: Instant,
+    wants_company: bool,
+    pub congestion: Congestion,
 }
 
 impl Link {
@@ -118,6 +129,36 @@ impl Link {
         self.changed_at = if is_lock { Instant(0) } else { env.now };
         if mem::take(&mut self.is_resting) || (is_lock && self.may_rest.is_some()) {
             env.wake_by(env.now.max(self.changed_at + RENEW_EVERY));
+        }
+    }
+
+    /// Whether requests may be sent now. No pause keeps them from going with the regular renewal.
+    pub fn is_open(&mut self, env: &mut Env) -> bool {
+        self.welcomed && (env.now >= self.renewal_due_at || self.congestion.may_send(env))
+    }
+
+    /// A renewal that shares a request's packet costs the network nothing, and nor does its answer.
+    pub fn on_request(&mut self, env: &mut Env) {
+        self.requested_at = env.now;
+        self.renews_now |=
+            self.congestion.on_request(env) || self.renewal_due_at <= env.now + EARLY_WITH_A_REQUEST;
+        if mem::take(&mut self.wants_company) || self.renews_now {
+            env.wake_by(env.now);
+        }
+    }
+
+    /// Whether a packet is leaving just now. If not, timers will fire with the next request.
+    pub fn has_company(&mut self, now: Instant) -> bool {
+        self.wants_company = now != self.requested_at && now != self.renewed_at;
+        !self.wants_company
+    }
+
+    pub fn on_renewed(&mut self, sent: Instant, env: &mut Env) {
+        let was_delayed = self.congestion.is_delayed();
+        self.congestion.on_renewed(sent, env);
+        // It need not wait for the next renewal, since TCP would send an acknowledgement anyway.
+        if self.congestion.is_delayed() && !was_delayed {
+            self.send(ToRank::Delayed, env);
         }
     }
 
@@ -226,6 +267,7 @@ impl Link {
         }
         (self.is_resting, self.clock) = (false, None);
         (self.welcomed, self.blind_renewals_left) = (false, 0);
+        self.congestion.on_closed();
         self.conn.take()
     }
 
@@ -234,7 +276,8 @@ impl Link {
         let Some(slot) = slot else { return false };
         if slot.epoch != self.epoch {
             self.close(env);
-            *self = Link { epoch: slot.epoch, doubt_at: env.now + NEW_EPOCH_GRACE, ..Link::new(env) };
+            let (doubt_at, congestion) = (env.now + NEW_EPOCH_GRACE, self.congestion.for_next_holder());
+            *self = Link { epoch: slot.epoch, doubt_at, congestion, ..Link::new(env) };
         }
         let Some(holder) = slot.holder.as_ref().filter(|_| self.is_down() && env.is_due(self.next_at)) else {
             return false;
@@ -244,6 +287,7 @@ impl Link {
         self.dialed_at = env.now;
         self.unanswered_since = Some(env.now);
         self.next_at = env.now + env.jitter(RENEW_EVERY);
+        self.renewal_due_at = self.next_at;
         env.wake_by(self.next_at);
         env.stats.dials += 1;
         true
@@ -263,18 +307,24 @@ impl Link {
             self.next_at = env.now;
             return false;
         }
-        // A rank that has not answered the last is not helped by more.
-        let wanted_at = wanted_at.filter(|_| self.welcomed && self.unanswered_since.is_none());
+        // A rank that has not answered the last is not helped by more, and nor is an overfull link.
+        let wanted_at = wanted_at
+            .filter(|_| self.welcomed && self.unanswered_since.is_none() && !self.congestion.is_pausing());
         let regular = self.regular_renewal_at(has_locks);
         let due = wanted_at.map_or(regular, |at| at.max(self.renewed_at + CLOSEST_RENEWALS).min(regular));
-        if !env.is_due(due) {
+        self.renewal_due_at = regular;
+        if !mem::take(&mut self.renews_now) && !env.is_due(due) {
             return false;
+        }
+        if self.welcomed {
+            self.congestion.on_renewal(env.now);
         }
         self.renewed_at = env.now;
         self.unconfirmed_since.get_or_insert(env.now);
         env.wake_by(if wanted_at.is_some() { env.now + CLOSEST_RENEWALS } else { Instant::NEVER });
         self.unanswered_since.get_or_insert(env.now);
         self.next_at = env.now + RENEW_EVERY;
+        self.renewal_due_at = self.next_at;
         env.wake_by(self.next_at);
         true
     }

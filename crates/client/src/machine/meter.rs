@@ -13,7 +13,7 @@ use itertools::Itertools;
 use rand::Rng;
 use rankfs_proto::{
     Caller, Instant, RankId,
-    load::{Allowance, LoadReport, MAX_TALLIES, REPORT_EVERY, REPORT_TRICKLE_EVERY, Tag, Tally},
+    load::{Allowance, CallTimes, LoadReport, MAX_TALLIES, REPORT_EVERY, REPORT_TRICKLE_EVERY, Tag, Tally},
     session::ToRank,
 };
 use rustc_hash::FxHashMap;
@@ -22,6 +22,8 @@ use super::{ClientMachine, env::Env, link::Link};
 
 /// A crowded rank is told at once only of this many requests, so that reports add little to its load.
 const WORTH_A_REPORT: u64 = 32;
+/// A report for a crowded rank waits this long for a request whose packet it can share.
+const WAIT_FOR_COMPANY: Duration = Duration::from_millis(500);
 /// How much of an unused allowance is kept. It makes up for timers that fire late.
 const BURST: Duration = Duration::from_millis(20);
 /// Commits of buffered writes are charged but never wait. They cost their job no more than this.
@@ -106,6 +108,9 @@ pub(super) struct Meter {
     tallies: FxHashMap<(u32, u32), Tally>,
     /// When the first of those was begun.
     since: Instant,
+    calls: CallTimes,
+    /// Since when a report has been due.
+    due_since: Option<Instant>,
     buckets: Vec<Bucket>,
 }
 
@@ -158,7 +163,7 @@ impl Meter {
         })
     }
 
-    pub fn tick(&mut self, link: &Link, env: &mut Env) {
+    pub fn tick(&mut self, link: &mut Link, env: &mut Env) {
         if self.tallies.is_empty() || !env.is_due(self.since + REPORT_EVERY) {
             return;
         }
@@ -167,6 +172,13 @@ impl Meter {
         if is_thrifty && env.now < self.since + REPORT_TRICKLE_EVERY {
             return env.wake_by(env.now + REPORT_EVERY);
         }
+        let goes_alone_at = *self.due_since.get_or_insert(env.now) + WAIT_FOR_COMPANY;
+        let is_patient =
+            link.congestion.is_pausing() || (link.may_rest.is_some() && !env.is_due(goes_alone_at));
+        if is_patient && !link.has_company(env.now) {
+            return;
+        }
+        self.due_since = None;
         let mut by_job = BTreeMap::<_, Tally>::new();
         for ((uid, thread), tally) in self.tallies.drain() {
             by_job.entry((uid, env.job_of(thread).cloned())).or_default().add(tally);
@@ -178,7 +190,8 @@ impl Meter {
         let busiest = tallies.k_largest_by_key(MAX_TALLIES, |(_, it)| (it.was_held_back, it.weight()));
         let tallies = busiest.map(|((uid, job), tally)| (uid, job, tally)).collect_vec();
         if link.is_welcomed() && !tallies.is_empty() {
-            link.send(ToRank::Load(LoadReport { span, tallies }), env);
+            let calls = Box::new(mem::take(&mut self.calls));
+            link.send(ToRank::Load(LoadReport { span, tallies, calls }), env);
         }
     }
 
@@ -215,6 +228,7 @@ impl ClientMachine {
             let waited_micros = took.min(REPORT_EVERY).as_micros() as u64;
             let call = Tally { read_bytes, written_bytes, waited_micros, ..Tally::default() };
             session.meter.tally(payer, &mut self.env).add(call);
+            session.meter.calls.note(took);
         }
     }
 

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `monitors` | keeps the rank map fresh |
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
+//! | `congestion` | spaces a session's requests out while its holder's link is overfull |
 //! | `spares` | connections to standbys, made ahead of a takeover |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
@@ -14,7 +15,7 @@
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
-//! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
+//! | `reads`, `shadows`, `shadow_hints`, `usage` | reads, which may take several queries at several ranks |
 //! | `searches` | finds an inode that has left a rank which is down |
 //! | `scans` | fetches directories ahead of a program that goes through many |
 //! | `changes`, `syncs`, `sync_habit` | changes, from routing to safety |
@@ -36,6 +37,7 @@ mod cache;
 mod call;
 mod censuses;
 mod changes;
+mod congestion;
 mod deadlines;
 mod deferrals;
 mod deposits;
@@ -62,6 +64,7 @@ mod searches;
 mod seen;
 mod sequences;
 mod session;
+mod shadow_hints;
 mod shadows;
 mod shares;
 mod slow_calls;
@@ -144,6 +147,7 @@ pub struct ClientMachine {
     sessions: BTreeMap<RankId, Box<Session>>,
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
+    shadow_hints: shadow_hints::ShadowHints,
     /// While a hit is being worked out that is to have a receipt.
     tables_used: Option<Vec<RankId>>,
     reads: FxHashMap<Ticket, OpenRead>,
@@ -188,6 +192,7 @@ impl ClientMachine {
             routes: Routes::default(),
             sessions: BTreeMap::new(),
             lenders: Vec::new(),
+            shadow_hints: <_>::default(),
             tables_used: None,
             scan: Scan::default(),
             searches: <_>::default(),
@@ -538,6 +543,7 @@ impl ClientMachine {
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();
+                session.link.on_renewed(sent, env);
                 session.silence.confirm(sent.min(env.now));
                 let had_lapsed = !session.cache.has_lease(env.now);
                 session.cache.renew(sent.min(env.now) + lease);
@@ -545,7 +551,9 @@ impl ClientMachine {
                     self.answer_from_cache(rank);
                 }
             }
-            ToClient::Renewed { lease: None, .. } | ToClient::Farewell => {}
+            ToClient::Renewed { sent, lease: None } => session.link.on_renewed(sent, env),
+            ToClient::Delayed { sessions } => session.link.congestion.on_crowd(sessions),
+            ToClient::Farewell => {}
             ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
             ToClient::Accessed(times) => {
                 times.into_iter().for_each(|(ino, at)| session.cache.set_atime(ino, at))

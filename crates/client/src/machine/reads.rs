@@ -210,6 +210,7 @@ impl ClientMachine {
 
     pub(super) fn on_answer(&mut self, rank: RankId, asked: Asked, answer: Answer) {
         self.continue_scan(rank, &asked, &answer);
+        self.learn_of_shadows(rank, &asked, &answer);
         match asked.purpose {
             Purpose::Ahead => {}
             Purpose::Search(ino) => self.on_search_answer(rank, ino, &answer),

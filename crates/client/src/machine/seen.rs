@@ -45,6 +45,7 @@ impl Seen {
             | Farewell
             | Renewed { .. }
             | MayRest(_)
+            | Delayed { .. }
             | Allowances(_)
             | StoreFull(_)
             | QuotasFull(_) => {}

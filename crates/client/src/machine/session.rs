@@ -143,8 +143,8 @@ impl Session {
         if !self.link.is_welcomed() {
             return env.is_due(self.link.doubt_at());
         }
-        self.link.is_unconfirmed(env)
-            || (!self.is_idle() && env.is_due(self.busy_since.max(self.link.heard_at()) + OVERDUE))
+        let waits_since = self.busy_since.max(self.link.heard_at()).max(self.link.congestion.pause_end());
+        self.link.is_unconfirmed(env) || (!self.is_idle() && env.is_due(waits_since + OVERDUE))
     }
 
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
@@ -172,6 +172,10 @@ impl Session {
         speak_unasked: impl FnOnce(&Link, &mut Env),
         env: &mut Env,
     ) {
+        if self.link.congestion.take_holding() {
+            self.send_changes(env);
+            self.send_queries(env);
+        }
         let wanted_at = self.renewal_wanted_at();
         if self.link.tick(wanted_at, has_locks, env) {
             if !has_locks && !self.has_changes() {
@@ -182,10 +186,13 @@ impl Session {
             if self.link.must_speak_unasked() {
                 speak_unasked(&self.link, env);
             }
+            if self.link.congestion.is_delayed() && self.link.is_welcomed() {
+                self.link.send(ToRank::Delayed, env);
+            }
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
         self.follow(map, tokens, env);
-        self.meter.tick(&self.link, env);
+        self.meter.tick(&mut self.link, env);
         self.deferrals.take_due(env).into_iter().for_each(|request| self.send_again(request, env));
     }
 
@@ -272,6 +279,7 @@ impl Session {
         if renews {
             self.cache.renew(sent + CACHE_LEASE);
         }
+        self.link.congestion.on_answer(env.now - sent);
         self.deferrals.note_progress();
         self.unasked.release(asked.caller.uid, &asked);
         self.served_at = env.now;
@@ -318,13 +326,14 @@ impl Session {
                 confirmed_at: None,
             }
         };
-        while self.link.is_welcomed()
+        while self.link.is_open(env)
             && let Some(message) = self.window.open_next(&mut prepare, &self.link, env)
         {
             let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
             self.link.on_change(is_lock, env);
             message.request().inspect(|request| self.meter.count_change(&request.caller, env));
             self.link.send(message, env);
+            self.link.on_request(env);
             env.stats.requests_sent += 1;
         }
     }
@@ -347,7 +356,7 @@ impl Session {
     }
 
     fn send_queries(&mut self, env: &mut Env) {
-        while self.link.is_welcomed()
+        while self.link.is_open(env)
             && let Some(asked) = self.unasked.pop()
         {
             let id = self.cache.stamp();
@@ -360,7 +369,9 @@ impl Session {
                 },
                 env,
             );
+            self.link.on_request(env);
             self.meter.count_query(&asked.caller, env);
+            env.stats.shadow_queries += u64::from(asked.purpose == Purpose::Shadow);
             self.asked.insert(id, (env.now, asked));
             env.stats.requests_sent += 1;
         }

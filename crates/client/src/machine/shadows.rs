@@ -1,14 +1,14 @@
 //! Walking a path while the owner of a directory on it is down, by asking the other ranks for their
 //! shadows of that directory.
 //!
-//! The client cannot tell which rank has a subtree below, or whether any has. So that a slow rank does
-//! not set off a flood, it asks in two stages: the ranks that it is connected to, once each; and much
-//! later the others, one at a time.
+//! Answers [hint](super::shadow_hints) at which ranks have a directory's shadows, but the client cannot be sure. So that a slow rank does
+//! not set off a flood, it asks in three stages: the ranks that the hints name; all that it is connected to, once the
+//! wait is unlike the owner's usual ones; and much later the others, one at a time.
 
 use std::time::Duration;
 
 use rankfs_proto::{
-    Errno, Instant, Name, RankId, mark,
+    Entry, Errno, Instant, Kind, Name, RankId, mark,
     ops::{Answer, Query},
 };
 use smallvec::SmallVec;
@@ -34,6 +34,8 @@ const STRANGERS_AFTER_IF_UNREACHED: Duration = Duration::from_millis(200);
 /// waiting. Likewise, a stranger that is slow to answer puts off the next.
 const TIMES_ITS_SLOWEST: u32 = 4;
 const SLOWEST_REMEMBERED: Duration = Duration::from_secs(60);
+/// The same goes for asking all connected ranks, up to this long. A silent owner has been replaced by then.
+const LONGEST_BEFORE_ASKING_ALL: Duration = Duration::from_secs(2);
 const BETWEEN_STRANGERS: Duration = Duration::from_millis(200);
 /// If the owner has a holder and the last stranger is silent too, the likely cause is overload, which
 /// every further handshake makes worse.
@@ -49,7 +51,7 @@ pub(super) struct Patience {
     /// When a read that waits for this rank may next open a session with another.
     next_stranger_at: Instant,
     last_stranger_at: Instant,
-    /// When a shadow last answered in its place.
+    /// When a shadow first answered in its place, since it last served.
     outrun_at: Instant,
 }
 
@@ -68,6 +70,17 @@ impl Patience {
 }
 
 impl Session {
+    /// When to ask all connected ranks, at the earliest, for a read that has waited since then.
+    fn asks_all_at(&self, since: Instant, now: Instant) -> Instant {
+        if self.link.is_failing() && !self.link.is_welcomed() {
+            return now;
+        }
+        let Patience { outrun_at, .. } = self.patience;
+        let silent_since = if outrun_at > self.served_at { outrun_at } else { since.max(self.served_at) };
+        let usual = self.patience.slowest(now) * TIMES_ITS_SLOWEST;
+        silent_since.max(self.link.congestion.pause_end()) + usual.min(LONGEST_BEFORE_ASKING_ALL)
+    }
+
     /// How long this owner may serve nothing before sessions are opened with other ranks.
     fn strangers_after(&self, now: Instant) -> Duration {
         match (self.link.is_failing(), self.new) {
@@ -84,6 +97,8 @@ pub(super) struct Hedge {
     /// When the read's latest query was made.
     since: Instant,
     asked: SmallVec<[RankId; 8]>,
+    /// One of those had no shadow.
+    was_refused: bool,
 }
 
 impl OpenRead {
@@ -130,7 +145,7 @@ impl ClientMachine {
     /// Starts the clock on a read whose query has just been made. If shadows are due at once, it asks for them here:
     /// a timer would go through every waiting read for each new one.
     pub(super) fn watch(&mut self, ticket: Ticket, mut open: OpenRead) {
-        open.hedge = Hedge { since: self.env.now, asked: SmallVec::new() };
+        open.hedge = Hedge { since: self.env.now, ..Hedge::default() };
         self.reads.insert(ticket, open);
         self.hedge(ticket);
     }
@@ -143,6 +158,9 @@ impl ClientMachine {
             return;
         }
         let Some(query) = open.shadow_query() else { return };
+        if !self.env.is_due(owner.asks_all_at(open.hedge.since, self.env.now)) {
+            return self.ask_likely_lenders(ticket, query);
+        }
         let wait = owner.strangers_after(self.env.now);
         let stranger_at = owner.patience.next_stranger_at.max(open.hedge.since.max(owner.served_at) + wait);
 
@@ -164,11 +182,42 @@ impl ClientMachine {
             }
             self.env.wake_by(next_at);
         }
-        open.hedge.asked.extend_from_slice(&ranks);
+        self.ask_for_shadows(ticket, &ranks, &query);
+    }
+
+    /// Asks the connected ranks that may have the shadow. Of several that should, it asks the one that has served most
+    /// lately, and the rest only if that has none.
+    fn ask_likely_lenders(&mut self, ticket: Ticket, query: Query) {
+        let Some(open) = self.reads.get(&ticket) else { return };
+        let (Query::Shadow { dir, name }, Some(owner)) = (&query, self.sessions.get_mut(&open.rank)) else {
+            return;
+        };
+        // The cache's lease may have lapsed, which does not matter for a hint.
+        let (likely, should_have_it) = match owner.cache.entry(*dir, name) {
+            _ if name.is_empty() => (self.shadow_hints.of(*dir), true),
+            Some(Some(Entry { handle, kind: Kind::Directory })) => {
+                (self.shadow_hints.of(handle.ino).with(self.routes.rank_of(handle)), true)
+            }
+            Some(_) => return,
+            None => (self.shadow_hints.of(*dir), false),
+        };
+        let is_unasked = |rank| rank != open.rank && likely.has(rank) && !open.hedge.asked.contains(&rank);
+        let lenders = self.sessions.iter().filter(|(rank, _)| is_unasked(**rank));
+        let ranks: SmallVec<[RankId; 8]> = if !should_have_it || open.hedge.was_refused {
+            lenders.map(|(&rank, _)| rank).collect()
+        } else {
+            let best = lenders.max_by_key(|(_, it)| (it.link.is_welcomed(), it.served_at));
+            best.filter(|_| open.hedge.asked.is_empty()).map(|(&rank, _)| rank).into_iter().collect()
+        };
+        self.ask_for_shadows(ticket, &ranks, &query);
+    }
+
+    fn ask_for_shadows(&mut self, ticket: Ticket, ranks: &[RankId], query: &Query) {
+        let Some(open) = self.reads.get_mut(&ticket) else { return };
+        open.hedge.asked.extend_from_slice(ranks);
         let caller = open.caller.clone();
-        for rank in ranks {
+        for &rank in ranks {
             let (session, env) = self.session(rank);
-            env.stats.shadow_queries += 1;
             session.ask(
                 Asked { ticket, purpose: Purpose::Shadow, caller: caller.clone(), query: query.clone() },
                 env,
@@ -180,7 +229,8 @@ impl ClientMachine {
         if matches!(answer, Answer::Lookup { .. }) && !self.lenders.contains(&rank) {
             self.lenders.push(rank);
         }
-        let Some(open) = self.reads.get(&ticket) else { return };
+        let Some(open) = self.reads.get_mut(&ticket) else { return };
+        open.hedge.was_refused |= answer == Answer::NoShadow;
         if open.hedge.asked.last() == Some(&rank)
             && let Some(owner) = self.sessions.get_mut(&open.rank)
         {
@@ -189,7 +239,9 @@ impl ClientMachine {
             owner.patience.next_stranger_at = owner.patience.next_stranger_at.min(next_at);
             self.env.wake_by(next_at);
         }
-        if let (Answer::Lookup { .. }, Some(owner)) = (&answer, self.sessions.get_mut(&open.rank)) {
+        if let (Answer::Lookup { .. }, Some(owner)) = (&answer, self.sessions.get_mut(&open.rank))
+            && owner.patience.outrun_at <= owner.served_at
+        {
             owner.patience.outrun_at = self.env.now;
         }
         if let Answer::Lookup { entry, .. } = &answer {
@@ -214,6 +266,7 @@ impl ClientMachine {
                 }
                 _ => return,
             },
+            Answer::NoShadow => return self.hedge(ticket),
             _ => return,
         };
         mark!("client: a shadow answered a read");

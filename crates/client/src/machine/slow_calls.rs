@@ -19,6 +19,7 @@ pub(super) enum Cause {
     Unreachable(RankId),
     NotWelcomed(RankId),
     NoRoom(RankId),
+    Congested(RankId),
     /// Nothing at all has come from the rank lately: it, or the network, stands still.
     Silent(RankId),
     /// The rank answers other messages. Its own log says what it waits for.
@@ -32,6 +33,7 @@ impl fmt::Display for Cause {
             Cause::Unreachable(rank) => write!(f, "it cannot connect to the holder of rank {rank}"),
             Cause::NotWelcomed(rank) => write!(f, "the holder of rank {rank} has yet to take its session in"),
             Cause::NoRoom(rank) => write!(f, "rank {rank} has no room for a call"),
+            Cause::Congested(rank) => write!(f, "the link to the holder of rank {rank} is overfull"),
             Cause::Silent(rank) => write!(f, "rank {rank} has not answered a call, nor sent anything else"),
             Cause::Unanswered(rank) => write!(f, "rank {rank} has not answered a call"),
         }

@@ -81,7 +81,7 @@ impl ClientMachine {
             // Its owner holds, lends and watches anew.
             held: _, writing: _, loans: _, watches: _,
             // Caches, and reads that nobody waits for.
-            lenders: _, tables_used: _, sealed: _, reads: _, scan: _, searches: _, tallies: _, syncs: _,
+            lenders: _, shadow_hints: _, tables_used: _, sealed: _, reads: _, scan: _, searches: _, tallies: _, syncs: _,
             // There are none at rest.
             resting: _, steps_have_settled: _, uncarried: _, goodbyes: _, life: _, shut_out: _, stop: _, unmapped: _,
         } = self;

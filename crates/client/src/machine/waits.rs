@@ -152,6 +152,7 @@ impl ClientMachine {
         let (rank, link) = (session.host, &session.link);
         match link.is_welcomed() {
             true if !session.deferrals.is_empty() => Cause::NoRoom(rank),
+            true if link.congestion.is_pausing() => Cause::Congested(rank),
             true if link.silence(self.env.now) >= SLOW_CALL => Cause::Silent(rank),
             true => Cause::Unanswered(rank),
             false if link.is_failing() => Cause::Unreachable(rank),

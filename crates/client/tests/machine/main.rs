@@ -2,6 +2,7 @@
 
 mod cache;
 mod changes;
+mod congestion;
 mod connections;
 mod contents;
 mod endings;

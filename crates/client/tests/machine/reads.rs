@@ -233,3 +233,48 @@ fn a_file_that_only_a_reader_has_shown_is_owned_up_to_in_an_outline() {
     stage.tell(0, ToClient::Outline { census: 1, parts: parts.into() });
     assert_eq!(stage.sent(0), [ToRank::Knows { census: 1, parts: 0b10 }]);
 }
+
+/// Rank 0 has `/a` and `/a/b`, and takes 900 ms for a step. All other ranks are connected.
+fn beside_a_slow_owner() -> (Stage, [Attr; 2]) {
+    let mut stage = Stage::new(6).joined(&[0, 1, 2, 3, 4, 5]);
+    let [a, b] = [7, 8].map(|ino| attr(handle(ino, 0), Kind::Directory));
+    stage.fetch(0, step("a"), found(a.clone())).unwrap();
+    stage.fetch(0, Read::Step { dir: a.handle, name: Name::new("b") }, found(b.clone())).unwrap();
+    stage.read(Read::Step { dir: a.handle, name: Name::new("slow") });
+    stage.pass(900);
+    stage.answer(0, absent());
+    (1..6).for_each(|rank| _ = stage.sent(rank));
+    (stage, [a, b])
+}
+
+fn asked_for_shadows(stage: &mut Stage) -> Vec<u16> {
+    let is_shadow = |it: &ToRank| matches!(it, ToRank::Query { query: Query::Shadow { .. }, .. });
+    (1..6).filter(|&rank| stage.sent(rank).iter().any(is_shadow)).collect()
+}
+
+#[test]
+fn nobody_is_asked_for_the_shadow_of_a_directory_that_has_none_until_the_wait_is_unusual() {
+    let (mut stage, [_, b]) = beside_a_slow_owner();
+    stage.read(Read::Step { dir: b.handle, name: Name::new("c") });
+    stage.pass(1900);
+    assert!(asked_for_shadows(&mut stage).is_empty());
+    stage.pass(200);
+    assert_eq!(asked_for_shadows(&mut stage), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_subtree_that_has_moved_away_since_mends_the_hints_above_it() {
+    let (mut stage, [a, b]) = beside_a_slow_owner();
+    let moved = attr(handle(9, 4), Kind::Directory);
+    stage.read(Read::Step { dir: b.handle, name: Name::new("c") });
+    stage.answer(0, found_elsewhere(moved.clone()));
+    stage.answer(4, Answer::Node(node(moved)));
+    assert_eq!(stage.answer(0, Answer::Entry(entry(a))), Query::Parent { dir: b.handle.ino });
+    stage.answer(0, Answer::Entry(entry(attr(ROOT, Kind::Directory))));
+
+    stage.renewing.retain(|&rank| rank != 0);
+    stage.pass(1100);
+    stage.read(step("a"));
+    stage.pass(190);
+    assert_eq!(asked_for_shadows(&mut stage), [4]);
+}

@@ -323,7 +323,7 @@ pub fn leased<T>(value: T) -> Leased<T> {
 }
 
 pub fn node(attr: Attr) -> Node {
-    Node { core: leased(attr.core), counts: Some(leased(attr.counts)) }
+    Node { core: leased(attr.core), counts: Some(leased(attr.counts)), shadows: <_>::default() }
 }
 
 pub fn entry(attr: Attr) -> Entry {

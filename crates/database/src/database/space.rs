@@ -152,6 +152,11 @@ impl<L: Ledger> Database<L> {
         self.space.copied_when_full += bytes;
     }
 
+    /// Of the metadata pool and the data pool, as last measured.
+    pub fn space(&self) -> [Option<Space>; 2] {
+        [self.space.metadata.space, self.space.data.space]
+    }
+
     /// In words, if a pool is full or nearly so.
     pub fn lack_of_room(&self) -> Option<String> {
         let lows = [("metadata", self.space.metadata.low()), ("data", self.space.data.low())];

@@ -1,7 +1,7 @@
 //! Which standby tails which journal: one for each rank, and the rest spread evenly. As many ranks as possible get one
 //! that would outlive their holder. A standby loses its warmth when it is moved, so as few as possible are.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use rankfs_proto::{
     RankId,
@@ -39,6 +39,36 @@ impl Draft<'_> {
                 self.record.follows.extend(exchange.into_iter().flatten());
             }
         }
+        let exchange = self.exchange_to_spread(&staying);
+        self.record.follows.extend(exchange.into_iter().flatten());
+    }
+
+    /// When a host with several holders dies, their clients had better not all come to one other host at once. This finds
+    /// two standbys that would leave fewer such pairs by changing places, and be no nearer to their holders.
+    fn exchange_to_spread(&self, ranks: &[RankId]) -> Option<[(ServerId, RankId); 2]> {
+        let held_on = |rank: RankId| Some(self.working_holder(rank)?.server.host());
+        let follows = self.record.follows.iter().filter(|(_, rank)| ranks.contains(rank));
+        let pairs: Vec<_> =
+            follows.filter_map(|(server, &rank)| Some((server, rank, held_on(rank)?))).collect();
+        let mut counts = BTreeMap::<_, usize>::new();
+        pairs.iter().for_each(|&(server, _, host)| *counts.entry((host, server.host())).or_default() += 1);
+        let count = |host, server: &ServerId| counts.get(&(host, server.host())).copied().unwrap_or(0);
+        let suits = |rank, new, old| {
+            self.nearness_to_holder(rank, new) <= self.nearness_to_holder(rank, old)
+                && self.protects(rank, new)
+        };
+        let mut crowded = pairs.iter().filter(|&&(server, _, host)| count(host, server) > 1);
+        crowded.find_map(|&(one, rank, host)| {
+            let &(other, other_rank, _) = pairs.iter().find(|&&(other, other_rank, other_host)| {
+                let before = count(host, one) + count(other_host, other);
+                host != other_host
+                    && one.host() != other.host()
+                    && count(host, other) + count(other_host, one) + 2 < before
+                    && suits(rank, other, one)
+                    && suits(other_rank, one, other)
+            })?;
+            Some([(one.clone(), other_rank), (other.clone(), rank)])
+        })
     }
 
     /// With too few standbys, those ranks go without that have few clients. Each of those would need a handshake in a

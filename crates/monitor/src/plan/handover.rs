@@ -17,7 +17,7 @@ impl Draft<'_> {
         let stopping = self.working_holder(rank).is_some_and(|beacon| beacon.standing.stopping);
         match self.note(rank).handover {
             Some(Handover::Ordered) => return,
-            None if !stopping => return,
+            None if !stopping && !self.would_fare_better_elsewhere(rank) => return,
             _ => {}
         }
         self.note_mut(rank).handover = if self.standbys().any(|beacon| is_warm(beacon, rank)) {

@@ -37,7 +37,12 @@ impl<'a> Draft<'a> {
     }
 
     fn suits_peers(&self, rank: RankId, holder: &Beacon, standby: &Beacon) -> bool {
-        let lost = self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
+        let is_cut = |peer: &&Beacon| {
+            between(holder, peer) == Path::Lost
+                && !holder.is_behind_a_full_link()
+                && !peer.is_behind_a_full_link()
+        };
+        let lost = self.other_holders(rank).filter(is_cut).count();
         // A server calls on the standbys only once it knows that it holds a rank. And none calls on its own address:
         // a holder there is its earlier life, whose last beacons have come late.
         let is_shown = |peer: &Beacon| {
@@ -79,7 +84,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn other_holders(&self, rank: RankId) -> impl Iterator<Item = &'a Beacon> {
+    pub(super) fn other_holders(&self, rank: RankId) -> impl Iterator<Item = &'a Beacon> {
         let others = (0..).zip(&self.record.map.ranks).filter(move |(other, _)| *other != rank);
         others.filter_map(|(_, slot)| self.survey.living(slot.holder.as_ref()?))
     }

@@ -21,8 +21,38 @@ const REPLAY_PATIENCE: Duration = Duration::from_secs(2);
 const REPLAY_LEAD_BYTES: u64 = 4 << 20;
 /// How long a holder that falls silent in its replay is waited for, if every standby is cold and stutters.
 const SILENT_REPLAY_PATIENCE: Duration = Duration::from_secs(8);
+/// A machine whose host takes this share of its cores keeps packets waiting for seconds. One that loses less than the
+/// second does not.
+const ROBBED_PERCENT: u8 = 25;
+const SPARED_PERCENT: u8 = 10;
+/// A rank is handed over for that no sooner than this after its last move, and not to a server that has handed one over
+/// within the second time.
+const STAYS_FOR: Duration = Duration::from_secs(30);
+const RESTS_FOR: Duration = Duration::from_secs(600);
+
+pub(super) fn is_robbed(server: &Beacon) -> bool {
+    server.stolen_percent >= ROBBED_PERCENT
+}
 
 impl Draft<'_> {
+    /// Whether the holder's machine has lost many of its cores to its host, and its standby's has not. A host takes only
+    /// from a machine that has work, so an idle standby proves little unless most other holders are spared too.
+    pub(super) fn would_fare_better_elsewhere(&self, rank: RankId) -> bool {
+        let Some(holder) = self.working_holder(rank).filter(|it| is_robbed(it)) else { return false };
+        let is_refuge = |standby: &Beacon| {
+            is_warm(standby, rank)
+                && standby.stolen_percent <= SPARED_PERCENT
+                && self.survey.pace(&standby.server) < Pace::Stuttering
+                && self.is_within_reach(standby)
+                && self.deposals(standby, Cause::HandedOver).all(|ago| ago >= RESTS_FOR)
+        };
+        let peers = || self.other_holders(rank).filter(|it| it.server.host() != holder.server.host());
+        let mut moves = self.record.takeovers.iter().filter(|past| past.rank == rank);
+        moves.all(|past| past.at.seconds.abs_diff(self.wall.seconds) >= STAYS_FOR.as_secs())
+            && 2 * peers().filter(|it| is_robbed(it)).count() <= peers().count()
+            && self.standbys().any(is_refuge)
+    }
+
     pub(super) fn poor_service(&self, rank: RankId) -> Option<Cause> {
         let holder = self.working_holder(rank)?;
         if holder.replayed.is_some() && self.standbys().any(|standby| self.has_overtaken(rank, standby)) {

@@ -10,7 +10,7 @@ use rankfs_proto::{
     probe::Breach,
 };
 
-use super::{Draft, is_fit, is_warm};
+use super::{Draft, is_fit, is_warm, service::is_robbed};
 use crate::record::RankDetails;
 
 const HISTORY: usize = 64;
@@ -123,10 +123,12 @@ impl<'a> Draft<'a> {
                 self.survey.limps(&beacon.server),
                 !is_warm(beacon, rank),
                 self.ousted(beacon).count(),
+                is_robbed(beacon),
                 self.survey.pace(&beacon.server),
                 follows != Some(rank),
                 self.nearness_to_holder(rank, &beacon.server),
                 needed_elsewhere,
+                self.record.holders().filter(|it| it.host() == beacon.server.host()).count(),
             )
         });
         let itself = || {

@@ -19,7 +19,9 @@ pub struct Puppet {
     /// How long it says that its replay has taken.
     pub replay_micros: u64,
     pub stood_still: Duration,
+    pub stolen_percent: u8,
     pub sessions: u64,
+    pub delayed_sessions: u64,
     pub standing: Standing,
     /// It never finishes reading a journal, as a standby or as a holder.
     pub slow: bool,
@@ -52,7 +54,9 @@ impl Puppet {
             replayed: 0..0,
             replay_micros: 7,
             stood_still: Duration::ZERO,
+            stolen_percent: 0,
             sessions: 0,
+            delayed_sessions: 0,
             standing,
             slow: false,
             damage: None,
@@ -102,7 +106,11 @@ impl Puppet {
             phase,
             phase_micros: vec![(Phase::Replay, self.replay_micros)],
             waiting_for: self.waiting_for.clone(),
-            counters: RankCounters { sessions: self.sessions, ..RankCounters::default() },
+            counters: RankCounters {
+                sessions: self.sessions,
+                delayed_sessions: self.delayed_sessions,
+                ..RankCounters::default()
+            },
         };
         let status = match self.standing.duty {
             Duty::Holding { active, .. } => Some(status(if active { Phase::Active } else { Phase::Replay })),
@@ -119,6 +127,7 @@ impl Puppet {
             pid: 1,
             serial: self.serial,
             stood_still: self.stood_still,
+            stolen_percent: self.stolen_percent,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing,
             paths: Default::default(),

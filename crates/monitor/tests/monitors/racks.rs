@@ -76,3 +76,18 @@ fn after_an_outage_of_the_store_the_warm_standby_gets_a_moment_to_recover_too() 
         assert_eq!(world.holder(0), if outcome == Reach::Lost { cold } else { warm });
     }
 }
+
+#[test]
+fn the_ranks_of_one_host_have_their_standbys_on_different_hosts() {
+    for (hosts, servers_each) in [(4, 4), (4, 6), (5, 4), (8, 4)] {
+        let ranks = (hosts * servers_each / 2) as u16;
+        let mut world = World::on_hosts(ranks, &vec![""; hosts * servers_each], hosts);
+        let pairs = (0..ranks).map(|rank| (world.holder(rank) % hosts, world.followers(rank)[0] % hosts));
+        assert!(pairs.clone().all(|(holder, standby)| holder != standby), "{hosts} hosts");
+        assert!(pairs.clone().all_unique(), "{:?}", pairs.collect_vec());
+        let version = |world: &World| world.servers[&0].orders.as_ref().unwrap().version;
+        let settled = version(&world);
+        world.run(500);
+        assert_eq!(version(&world), settled, "standbys keep moving on {hosts} hosts");
+    }
+}

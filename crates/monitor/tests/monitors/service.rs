@@ -271,3 +271,52 @@ fn the_only_busy_rank_of_an_overloaded_cluster_stays() {
     lag(&mut world, &[(0, 7)], 10);
     assert_eq!(world.epochs(), [1, 1, 1], "G533 is open");
 }
+
+/// Each server is on a host of its own, and the first three hold the ranks.
+fn robbed(percents: [u8; 6]) -> World {
+    let mut world = World::on_hosts(3, &[""; 6], 6);
+    world.run(30_000);
+    percents.into_iter().enumerate().for_each(|(server, it)| world.server(server).stolen_percent = it);
+    world.run(2000);
+    world
+}
+
+#[test]
+fn a_holder_that_has_lost_its_cores_to_a_host_hands_over() {
+    let world = robbed([50, 9, 9, 3, 3, 3]);
+    assert_eq!((world.epochs(), world.last_cause()), (vec![2, 1, 1], Cause::HandedOver));
+}
+
+#[test]
+fn stolen_cores_move_no_rank_if_they_are_few_or_common() {
+    for percents in [[20, 0, 0, 0, 0, 0], [50, 0, 0, 20, 20, 20], [50, 40, 30, 0, 0, 0]] {
+        assert_eq!(robbed(percents).epochs(), [1, 1, 1], "{percents:?}");
+    }
+}
+
+#[test]
+fn a_load_for_which_any_host_takes_cores_does_not_send_the_rank_back() {
+    let mut world = World::on_hosts(1, &[""; 2], 2);
+    for _ in 0..120 {
+        let holder = world.holder(0);
+        (0..2).for_each(|server| world.server(server).stolen_percent = if server == holder { 50 } else { 0 });
+        world.run(1000);
+    }
+    assert_eq!(world.epochs(), [2]);
+}
+
+#[test]
+fn a_holder_behind_a_full_link_keeps_its_rank_through_gaps_but_not_through_death() {
+    let mut world = World::new(1, 3);
+    (world.server(0).sessions, world.server(0).delayed_sessions) = (900, 600);
+    world.run(500);
+    for _ in 0..10 {
+        world.paused.insert(Server(0));
+        world.run(2000);
+        world.paused.clear();
+        world.run(100);
+    }
+    assert_eq!(world.epochs(), [1]);
+    world.paused.insert(Server(0));
+    assert!(world.await_holder(0, 2) < 4500);
+}

@@ -10,7 +10,7 @@ use std::{
 use futures::executor::block_on;
 use rankfs_monitor::{Done, Monitor, MonitorConfig};
 use rankfs_proto::{
-    Epoch, Identity, Instant, Level, Message, Now, RankId, Role,
+    Epoch, Identity, Instant, Level, Message, Now, RankId, Role, Timestamp,
     control::{Action, AdminRequest, AdminResponse, Cause, ClusterStatus, Control, ServerId},
     machine::{Conn, Effect, Event, Job, Machine},
     message::MAX_MESSAGE_BYTES,
@@ -217,7 +217,8 @@ impl World {
     }
 
     fn step_monitor(&mut self, index: usize, mut events: Vec<Event<Done>>) {
-        let (now, node) = (Now { instant: self.now, ..Now::default() }, Node::Monitor(index));
+        let wall = Timestamp { seconds: (self.now - Instant(0)).as_secs() as i64, nanos: 0 };
+        let (now, node) = (Now { instant: self.now, wall }, Node::Monitor(index));
         let monitor = self.monitors.get_mut(&index).unwrap();
         if !self.stalled.contains(&index) {
             events.extend(

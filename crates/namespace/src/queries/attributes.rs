@@ -4,7 +4,7 @@ use rankfs_proto::{
     Caller, Counts, Entry, Errno, Ino, Kind, Name, Resource,
     access::READ,
     acl::Which,
-    ops::{self, Answer, Leased},
+    ops::{self, Answer, Leased, RankMask},
 };
 
 use super::directory::is_quiet;
@@ -88,7 +88,8 @@ impl Stat {
                 false => Leased { value, cacheable: false },
             }
         });
-        ops::Node { core, counts }
+        let keepers = self.node.inode.directory.iter().flat_map(|directory| &directory.shadows);
+        ops::Node { core, counts, shadows: keepers.copied().fold(RankMask::default(), RankMask::with) }
     }
 }
 

@@ -4,7 +4,7 @@ use rankfs_proto::{
     Caller, Entry, Errno, Ino, Kind, Name, Resource,
     access::EXECUTE,
     mark,
-    ops::{self, Answer, Leased},
+    ops::{self, Answer, Leased, RankMask},
 };
 
 use super::attributes::{Stat, Wanted};
@@ -50,7 +50,11 @@ pub fn shadow(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<A
     Ok(Answer::Lookup {
         dir: view.lease(Resource::core(dir), dir, parent.core),
         entry: view.lease(Resource::name(dir, name), dir, Some(entry)),
-        node: Some(ops::Node { core: view.lease(Resource::core(ino), ino, child.core), counts: None }),
+        node: Some(ops::Node {
+            core: view.lease(Resource::core(ino), ino, child.core),
+            counts: None,
+            shadows: RankMask::default().with(view.rank),
+        }),
     })
 }
 

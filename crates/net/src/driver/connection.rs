@@ -234,7 +234,12 @@ fn deliver<M: Machine + Send + 'static>(
     room: Option<OwnedSemaphorePermit>,
 ) -> usize {
     let count = messages.len();
-    let offered = if link.intake.is_some() { LIMITED_MESSAGES_FOR_A_READER } else { count };
+    let offered = match link.intake {
+        // Only the machine answers that, and it can put all the answers in one packet.
+        _ if messages.last().is_some_and(Message::is_renewal) => 0,
+        Some(_) => LIMITED_MESSAGES_FOR_A_READER,
+        None => count,
+    };
     let read = messages.iter().take(offered).take_while(|message| link.offer_to_reader(message)).count();
     if read > 0 {
         messages.drain(..read);

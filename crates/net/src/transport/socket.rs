@@ -36,8 +36,8 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// A client that only listens, for a handshake or a map, must learn of a dead path too.
 const PATH_PROBES: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(4)).with_interval(Duration::from_secs(1));
-/// The least that Linux accepts.
-const LONGEST_BACKOFF_MS: usize = 1000;
+/// Linux accepts half of this. But once a queue makes a round trip longer, every packet is sent twice, which keeps it full.
+const LONGEST_BACKOFF_MS: usize = 2000;
 
 /// New in Linux 6.15, and not yet named by `libc`.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -116,7 +116,7 @@ pub fn watch_path(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(PATH_TIMEOUT))
 }
 
-/// Has a lost packet sent again at least every second, if the kernel can. It then gives up after 14 s and not 15
+/// Has a lost packet sent again at least every two seconds, if the kernel can. It then gives up after 27 s and not 15
 /// minutes, so this is not for two daemons: a monitor takes a closed connection for a death.
 pub fn limit_backoff(socket: &TcpStream) {
     let _ = setsockopt(socket, LongestBackoff, &LONGEST_BACKOFF_MS);

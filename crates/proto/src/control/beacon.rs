@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{Paths, Rack, RankMap, RankStatus, ServerId};
-use crate::{Epoch, Level, RankId, token::ClusterKey};
+use crate::{Epoch, Level, RankId, session::LEAST_DELAYED_CROWD, token::ClusterKey};
 
 /// A server also sends a beacon at once when its [`Standing`] changes.
 pub const BEACON_EVERY: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ pub struct Beacon {
     pub serial: u64,
     /// For how long in all its process has been stopped or throttled.
     pub stood_still: Duration,
+    /// The share of its machine's cores that a host has taken in the last seconds.
+    pub stolen_percent: u8,
     /// Of the newest orders that it has had.
     pub orders_version: u64,
     pub standing: Standing,
@@ -62,6 +64,14 @@ pub struct Reached {
 }
 
 impl Beacon {
+    /// Whether much of a crowd finds the way to this holder slow. Its beacons, and other servers' calls, wait in the
+    /// same queue. So would a successor's, behind the whole crowd's hellos.
+    pub fn is_behind_a_full_link(&self) -> bool {
+        self.status.as_ref().is_some_and(|RankStatus { counters, .. }| {
+            counters.delayed_sessions >= (counters.sessions / 4).max(LEAST_DELAYED_CROWD.into())
+        })
+    }
+
     /// Shortens what is only for people to read, if the beacon is over its bound. Says whether it is now within it.
     pub fn fit(&mut self) -> bool {
         let fits = |beacon: &Beacon| {

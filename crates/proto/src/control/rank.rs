@@ -126,6 +126,14 @@ impl Waited {
     }
 }
 
+/// Without the store's reserve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolSpace {
+    pub total_bytes: u64,
+    /// For new writes.
+    pub free_bytes: u64,
+}
+
 /// Totals count from the start of this epoch; the rest are levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -136,6 +144,8 @@ pub struct RankCounters {
     pub changes_total: u64,
     /// What clients have sent only to keep their sessions, or to answer censuses.
     pub upkeep_messages_total: u64,
+    /// Sessions whose renewals have lately been slow. Many mean that the holder's link is overfull.
+    pub delayed_sessions: u64,
     pub early_replies_total: u64,
     /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.
     pub late_witnesses_total: u64,
@@ -168,4 +178,11 @@ pub struct RankCounters {
     pub live_pack_bytes: u64,
     pub dead_pack_bytes: u64,
     pub cache_bytes: u64,
+    /// As clients report them.
+    pub calls_total: crate::load::CallTimes,
+    pub read_bytes_total: u64,
+    pub written_bytes_total: u64,
+    /// None until the store has said.
+    pub metadata_pool: Option<PoolSpace>,
+    pub data_pool: Option<PoolSpace>,
 }

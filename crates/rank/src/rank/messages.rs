@@ -6,7 +6,7 @@ use rankfs_proto::{
     control::{Control, Replays, ReplaysWanted, Vouched},
     hash::HashMap,
     machine::Conn,
-    session::{Deferred, Hello, SessionToken, ToClient, ToRank},
+    session::{Deferred, Hello, LEAST_DELAYED_CROWD, SessionToken, ToClient, ToRank},
     time::CACHE_LEASE,
     token::{Access, OpenToken},
 };
@@ -241,10 +241,18 @@ impl Rank {
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {
+                let delayed = sessions.delayed.count(cx.now.instant);
+                if delayed >= LEAST_DELAYED_CROWD {
+                    cx.outbox.send_at_once(conn, ToClient::Delayed { sessions: delayed });
+                }
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
             ToRank::Load(report) => self.hear_load(no, conn, report),
             ToRank::Rests => sessions.set_resting(no, true),
+            ToRank::Delayed => {
+                let sessions = sessions.delayed.note(no, cx.now.instant);
+                cx.outbox.send_at_once(conn, ToClient::Delayed { sessions });
+            }
             ToRank::Knows { census, parts } if background.expiry.has_asked(census) => {
                 background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&[], Some(parts)))
             }

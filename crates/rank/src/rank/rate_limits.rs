@@ -50,6 +50,12 @@ impl Rank {
 
     pub(super) fn hear_load(&mut self, no: SessionNo, conn: Conn, report: LoadReport) {
         let Some(record) = self.cx.db.ledger().sessions.get(&no) else { return };
+        let counters = &mut self.cx.counters;
+        counters.calls_total.add(*report.calls);
+        for (.., tally) in &report.tallies {
+            counters.read_bytes_total = counters.read_bytes_total.wrapping_add(tally.read_bytes);
+            counters.written_bytes_total = counters.written_bytes_total.wrapping_add(tally.written_bytes);
+        }
         if self.loads.hear(self.cx.now.instant, no, &record.label, report) {
             self.tell_allowances(conn);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rankfs_namespace::Peaks;
-use rankfs_proto::control::{Phase, RankCounters, RankStatus};
+use rankfs_proto::control::{Phase, PoolSpace, RankCounters, RankStatus};
 
 use super::Rank;
 use crate::{
@@ -14,10 +14,16 @@ use crate::{
 impl Rank {
     pub fn status(&self) -> RankStatus {
         let (ledger, sizes) = (self.cx.db.ledger(), self.cx.db.sizes());
+        let [metadata_pool, data_pool] = self.cx.db.space().map(|space| {
+            space.map(|it| PoolSpace { total_bytes: it.total_bytes, free_bytes: it.writable_bytes() })
+        });
         let counters = RankCounters {
+            metadata_pool,
+            data_pool,
             inodes: ledger.inodes,
             inode_numbers_used_percent: ledger.inode_numbers_used_percent(self.cx.id),
             sessions: self.sessions.numbers().len() as u64,
+            delayed_sessions: self.sessions.delayed.count(self.cx.now.instant).into(),
             absent_sessions: self.coherence.absent().sessions().len() as u64,
             sessions_owing_replays: ledger.owe_replays.len() as u64,
             late_witnesses_total: self.cx.outbox.witnesses().late_replies(),

@@ -15,7 +15,7 @@ mod probe;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -121,6 +121,7 @@ pub struct Server {
     next_beacon: Instant,
     serial: u64,
     stalled_micros: Arc<AtomicU64>,
+    stolen_percent: Arc<AtomicU8>,
     announced: Option<Standing>,
 }
 
@@ -157,6 +158,7 @@ impl Server {
             next_beacon: Instant(0),
             serial: 0,
             stalled_micros: Arc::default(),
+            stolen_percent: Arc::default(),
             announced: None,
         }
     }
@@ -170,6 +172,11 @@ impl Server {
     /// from its own long turns.
     pub fn stalled_micros(&self) -> Arc<AtomicU64> {
         self.stalled_micros.clone()
+    }
+
+    /// For another thread to keep [`Beacon::stolen_percent`] in.
+    pub fn stolen_percent(&self) -> Arc<AtomicU8> {
+        self.stolen_percent.clone()
     }
 
     /// Starts a graceful exit. Keep driving the machine until [`Server::is_stopped`].
@@ -199,6 +206,7 @@ impl Server {
             level: self.level,
             serial: self.serial,
             stood_still: Duration::from_micros(self.stalled_micros.load(Relaxed)),
+            stolen_percent: self.stolen_percent.load(Relaxed),
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
             paths: self.paths(),

@@ -2,6 +2,7 @@
 //! `rankfs_proto::session` describes the conversation.
 
 mod carried;
+mod delayed;
 mod deposited;
 mod expulsion;
 mod join;
@@ -55,6 +56,7 @@ pub struct Sessions {
     stalled_for: Duration,
     counted_silence_at: Option<Instant>,
     pub waiters: waiters::Waiters,
+    pub delayed: delayed::Delayed,
     /// How often this holder has written or deleted a session's own row.
     rows_written: u64,
 }
@@ -190,6 +192,7 @@ impl Sessions {
             stalled_for: Duration::ZERO,
             counted_silence_at: None,
             waiters: Default::default(),
+            delayed: Default::default(),
             rows_written: 0,
         }
     }

@@ -36,6 +36,7 @@ mod snapshot;
 mod spread;
 mod stalls;
 mod status;
+mod steal;
 mod survey;
 mod top;
 mod typed_path;

@@ -11,7 +11,7 @@ use prometheus_client::{
 use rankfs_admin::status::{health, quotas};
 use rankfs_proto::{
     control::{ClusterStatus, Phase, RankCounters, RankInfo},
-    load::{Busiest, Load},
+    load::{Busiest, CallTimes, Load},
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -30,6 +30,8 @@ const TOTALS: &[Field] = &[
     ("late_witnesses", "Early replies that the store allowed before a witness did", |counters| {
         counters.late_witnesses_total
     }),
+    ("read_bytes", "File contents that clients have read", |counters| counters.read_bytes_total),
+    ("written_bytes", "File contents that clients have written", |counters| counters.written_bytes_total),
     ("transactions", "Cross-rank operations", |counters| counters.transactions_total),
     ("revokes", "Capabilities taken back", |counters| counters.revokes_total),
     ("confirmations", "Questions whether a change is still wanted", |counters| counters.confirmations_total),
@@ -46,6 +48,9 @@ const TOTALS: &[Field] = &[
 const LEVELS: &[Field] = &[
     ("inodes", "Inodes on the rank", |counters| counters.inodes),
     ("sessions", "Clients with a session", |counters| counters.sessions),
+    ("delayed_sessions", "Sessions that find the way to the holder slow", |counters| {
+        counters.delayed_sessions
+    }),
     ("absent_sessions", "Sessions not back since the takeover", |counters| counters.absent_sessions),
     ("sessions_owing_replays", "Absent sessions whose early replies no witness kept", |counters| {
         counters.sessions_owing_replays
@@ -65,6 +70,7 @@ pub fn render(status: &ClusterStatus) -> String {
     let mut registry = Registry::with_prefix("rankfs");
     of_ranks(registry.sub_registry_with_prefix("rank"), status);
     of_cluster(&mut registry, status);
+    of_pools(&mut registry, status);
     of_quotas(&mut registry, status);
     of_busiest(&mut registry, status, "user", |busiest| &busiest.users);
     of_busiest(&mut registry, status, "job", |busiest| &busiest.jobs);
@@ -92,6 +98,16 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
         }
     }
     registry.register("late_replies", "Changes that were answered only when safe, by the reason", late);
+    let calls = Family::<Labels, Counter>::default();
+    for (info, report) in reports() {
+        let bounds = CallTimes::BOUNDS.map(|micros| (micros as f64 / 1e6).to_string());
+        let mut within = 0_u64;
+        for (bound, count) in bounds.into_iter().chain(["+Inf".into()]).zip(report.counters.calls_total.0) {
+            within = within.wrapping_add(count);
+            calls.get_or_create(&[label(info), vec![("le", bound)]].concat()).inc_by(within);
+        }
+    }
+    registry.register("calls", "Clients' calls that left their caches, and took at most `le` seconds", calls);
     let (waited, busy) = <(Seconds, Seconds)>::default();
     for (info, report) in reports() {
         for (cause, millis) in report.counters.waited_ms_total.by_cause() {
@@ -179,6 +195,20 @@ fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
     let warnings =
         health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
     gauge(registry, "warnings", "How many of each kind `rankfs status` shows", warnings);
+}
+
+/// All ranks see the same pools, so one of them speaks for all.
+fn of_pools(registry: &mut Registry, status: &ClusterStatus) {
+    let counters = || status.living_ranks().filter_map(|info| Some(&info.status.as_ref()?.counters));
+    let pools = [
+        ("metadata", counters().find_map(|it| it.metadata_pool)),
+        ("data", counters().find_map(|it| it.data_pool)),
+    ];
+    let pools = || pools.iter().filter_map(|&(name, space)| Some((vec![("pool", name.to_owned())], space?)));
+    let sizes = pools().map(|(labels, space)| (labels, space.total_bytes as f64));
+    gauge(registry, "pool_size_bytes", "What the pool can hold", sizes);
+    let room = pools().map(|(labels, space)| (labels, space.free_bytes as f64));
+    gauge(registry, "pool_free_bytes", "What is left of that for new writes", room);
 }
 
 fn of_quotas(registry: &mut Registry, status: &ClusterStatus) {

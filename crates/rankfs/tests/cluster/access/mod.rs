@@ -275,6 +275,7 @@ fn beacon() -> Control {
         rack: None,
         replayed: None,
         stood_still: Default::default(),
+        stolen_percent: 0,
         reached: None,
         counts_silence: false,
         paths: Default::default(),
