@@ -1,6 +1,6 @@
 # G630. At full size, some calls wait for most of a minute with no fault
 
-State: open. Its symptom has been reproduced, and has a cause
+State: mended
 
 **How it shows.** 12,000 clients offered 250,000 requests a second on 79 virtual machines, and the balancer split the busy subtrees. The longest waits grew from 3 s to 47 s in ten minutes, while no rank was over 60% busy. No answer was wrong.
 
@@ -27,7 +27,9 @@ So those waits were the network's. The run at full size also went through tunnel
 **Tried in the simulator** (`crates/sim/tests/sim/splits.rs`). 100 jobs on 40 nodes run the benchmark's step, with skewed choices of references and neighbours, in one subtree that is too busy for one rank. The balancer splits it, and links of the references then cross ranks.
 In 300 s, the longest wait of each ten seconds was 42 to 62 ms after the split, and did not grow. With one trip in 200 delayed by up to 200 ms, it was 0.35 to 0.74 s.
 
-**Test.** `splits::no_call_waits_for_long_after_a_split` bounds every wait by 5 s over 40 s, and `waits_do_not_grow_in_the_minutes_after_a_split` does so for the runs above, by hand. **Both pass, and neither has ever failed, so they do not show this bug or its end.**
-They would catch a protocol that starves a call after a split. They have a three-hundredth of the nodes, four ranks, warm caches, no crowded rank that lets sessions rest, no TCP, no Ceph, no stolen cores and no fault. No case is expected to fail: the collapse needs network namespaces and over a minute, and journal 463 has the command.
+**Mend.** A crowd that finds its holder far away spaces its requests out, and the monitors bear with that holder ([532](532-keeping-the-queue-out-of-the-network.md)).
 
-**Cost.** None, since nothing was changed.
+**Test.** The case `a_link_that_is_a_quarter_too_small_goes_on_serving_most_calls`, by hand. Without the mend its jobs fell from 356 calls a second to 31, and with it they were back at 331 after 15 s. `congestion.rs` among the client's tests is in CI.
+The simulator's `splits` tests have never failed, so they do not show this bug or its end.
+
+**Cost.** A holder that dies behind a full link is replaced after 4 s. [G2600](bug-G2600-a-link-that-fills-at-a-stroke.md) remains.

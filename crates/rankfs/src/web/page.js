@@ -9,6 +9,8 @@ const CAUSES = {
   unreachable: "clients lost the holder", cut_from_peers: "other holders lost the holder",
   limping: "holder limped", slow_replay: "replay was overtaken",
 };
+/** As `CallTimes` counts them. */
+const CALL_TIMES = ["0.3 ms", "1 ms", "3 ms", "10 ms", "30 ms", "100 ms", "0.5 s", "2 s", "10 s", "more"];
 const REFRESH_MS = 1000, SAMPLES = 60, ROWS = 8;
 
 /** By rank: the last reading, and recent requests per second, with null where it did not serve throughout. */
@@ -34,12 +36,23 @@ function fill(id, header, rows) {
   byId(id).replaceChildren(...lines);
 }
 
+/** Takes how many calls took each of the times in CALL_TIMES. */
+function slowestHundredth(counts) {
+  const all = sum(counts);
+  return all > 0 ? CALL_TIMES.find((_, place) => sum(counts.slice(0, place + 1)) >= 0.99 * all) : null;
+}
+
 function sampleLoad({ rank, epoch, phase, status }) {
   const old = loads.get(rank), at = performance.now();
   const total = phase === "active" ? status.counters.queries_total + status.counters.changes_total : null;
   const steady = total !== null && old?.total != null && old.epoch === epoch;
   const rate = steady ? (Math.max(0, total - old.total) * 1000) / (at - old.at) : null;
-  loads.set(rank, { epoch, total, at, rates: old ? [...old.rates, rate].slice(-SAMPLES) : [] });
+  const { read_bytes_total = 0, written_bytes_total = 0, calls_total: calls = [] } = status?.counters ?? {};
+  const bytes = read_bytes_total + written_bytes_total;
+  const bytesPerSecond = steady ? (Math.max(0, bytes - old.bytes) * 1000) / (at - old.at) : 0;
+  const slowest = steady ? slowestHundredth(calls.map((count, place) => count - old.calls[place])) : null;
+  const rates = old ? [...old.rates, rate].slice(-SAMPLES) : [];
+  loads.set(rank, { epoch, total, at, rates, bytes, bytesPerSecond, calls, slowest });
 }
 
 function showRanks(ranks) {
@@ -49,15 +62,15 @@ function showRanks(ranks) {
     if (rate !== null) node.style.height = `${(100 * rate) / peak}%`;
     return node;
   };
-  const header = ["Rank", "State", "Server", "Epoch", "Requests/s", "Last minute", "Clients", "Blocked", "Inodes"];
+  const header = ["Rank", "State", "Server", "Epoch", "Requests/s", "Last minute", "Clients", "Blocked", "Inodes", "99% within"];
   fill("ranks", header, ranks.map((info) => {
-    const counters = info.status?.counters, { rates } = loads.get(info.rank);
+    const counters = info.status?.counters, { rates, slowest } = loads.get(info.rank);
     const state = info.damage ? "damaged" : info.phase ?? "down";
     const note = info.handing_over ? ", handing over" : info.service.Draining ? ", draining" : "";
     return [
       info.rank, pill(state === "active" ? "good" : PHASES.includes(state) ? "wait" : "bad", state + note),
       info.server, info.epoch, number(rates.at(-1)), element("div", "history", ...rates.map(bar)),
-      number(counters?.sessions), number(counters?.blocked_requests), number(counters?.inodes),
+      number(counters?.sessions), number(counters?.blocked_requests), number(counters?.inodes), slowest,
     ];
   }));
 }
@@ -106,7 +119,13 @@ function show(status) {
   byId("warnings").replaceChildren(...warnings.map(advice));
   showHealth(...(warnings.length ? ["wait", "needs attention"] : ["good", "healthy"]));
   const requests = sum(ranks.map(({ rank }) => loads.get(rank).rates.at(-1) ?? 0));
-  byId("summary").textContent = `${number(requests)} requests/s · balancer ${status.balancer ? "on" : "off"}`;
+  const bytes = sum(ranks.map(({ rank }) => loads.get(rank).bytesPerSecond));
+  const pool = ranks.map((info) => info.status?.counters.data_pool).find(Boolean);
+  byId("summary").textContent = [
+    `${number(requests)} requests/s`, `${number(bytes / 2 ** 20)} MiB/s`,
+    pool && `${number(pool.free_bytes / 2 ** 30)} of ${number(pool.total_bytes / 2 ** 30)} GiB free`,
+    `balancer ${status.balancer ? "on" : "off"}`,
+  ].filter(Boolean).join(" · ");
 }
 
 /** Asks each known monitor in turn, and learns of the others from the one that answers. */
