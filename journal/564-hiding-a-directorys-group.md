@@ -34,3 +34,8 @@ I first told a check by the caller's system call, and hid the group only during 
 
 ## Tests
 `cases/groupless.py`. Its race, in which another node adds a list that shuts a user out, also ran for 150 turns with and 150 without delayed answers, and let nobody in.
+
+## What a tester found
+A model that had not written it found three differences, all for a root without capabilities.
+- In a set-gid directory, a new file lost its set-gid bit. Such directories are now left alone.
+- `chgrp` to the directory's own group gives EPERM if that root is no member, and `chgrp 65535` succeeds. The kernel judges both by its copy, with no request first. They stay, and are in the guide.

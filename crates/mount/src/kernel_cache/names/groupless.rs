@@ -19,7 +19,6 @@ const NOBODYS_GROUP: u32 = 65535;
 const OWNER: u16 = 0o700;
 const GROUP: u16 = 0o070;
 const OTHERS: u16 = 0o007;
-const OTHERS_MAY_WRITE: u16 = 0o002;
 /// Telling a check from a `stat` costs about as much as these.
 const SECOND_TRIPS_BEFORE_HIDING: u8 = 4;
 
@@ -37,8 +36,8 @@ pub fn can_do_without_group(core: &Core) -> bool {
         && core.acl_in_force().is_none()
         && mode & OWNER == OWNER
         && (mode & GROUP) >> 3 == mode & OTHERS
-        // Only a member may make a set-gid file there.
-        && (mode & SET_GID == 0 || mode & OTHERS_MAY_WRITE == 0)
+        // The kernel lets only the group's members make set-gid files there.
+        && mode & SET_GID == 0
         && *IS_MAPPED
 }
 
@@ -77,6 +76,6 @@ impl Hiding {
 #[test]
 fn only_a_directory_that_treats_its_group_like_others_can_do_without_it() {
     let can = |mode, uid| can_do_without_group(&Core { uid, ..Core::new(Kind::Directory, mode) });
-    assert!([0o755, 0o711, 0o2755, 0o1777].iter().all(|&mode| can(mode, 0) && !can(mode, 1)));
-    assert!([0o750, 0o775, 0o705, 0o555, 0o2777].iter().all(|&mode| !can(mode, 0)));
+    assert!([0o755, 0o711, 0o1777].iter().all(|&mode| can(mode, 0) && !can(mode, 1)));
+    assert!([0o750, 0o775, 0o705, 0o555, 0o2755].iter().all(|&mode| !can(mode, 0)));
 }
