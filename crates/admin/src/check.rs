@@ -120,6 +120,7 @@ pub async fn check_packs(dir: &Path, map: &RankMap, scope: Scope) -> Result<Vec<
 /// has stopped answers nothing. Returns what is damaged, in words.
 pub async fn check_metadata(dir: &Path, scope: Scope) -> Result<Vec<String>> {
     let (metadata, data) = open_pools(dir).await?;
+    rankfs_monitor::backup::refuse_later_level(&metadata).await.map_err(anyhow::Error::msg)?;
     let mut damage = Vec::from_iter(rankfs_monitor::backup::find_damage(&metadata).await);
     let mut ranks: BTreeSet<_> = match stored_map(&metadata).await {
         Ok(map) => map.living().collect(),

@@ -12,13 +12,21 @@ use rankfs_store::{Guard, SharedStore, StoreError, create_exactly};
 pub use crate::record::Record;
 use crate::{
     map_store::{FIRST_EPOCH, load},
-    record::RankDetails,
+    record::{RankDetails, Unreadable},
     second_copy,
 };
 
 /// As it is stored, which is with the revoked credentials.
 pub async fn stored_map(store: &SharedStore) -> Result<Arc<RankMap>, String> {
     Ok(load(store).await?.map)
+}
+
+/// For whoever goes on without the map if that is damaged. A later release's store would look damaged all through.
+pub async fn refuse_later_level(store: &SharedStore) -> Result<(), String> {
+    match load(store).await {
+        Err(later @ Unreadable::Later(_)) => Err(later.into()),
+        _ => Ok(()),
+    }
 }
 
 /// By whichever copies of the map can be read. A restore is often needed because one cannot.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rankfs_proto::{
     Level,
-    control::{Action, AdminRequest, AdminResponse},
+    control::{Action, AdminRequest, AdminResponse, ClusterStatus},
 };
 use tokio::time::{Instant, sleep};
 
@@ -21,8 +21,14 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// Raises the cluster to this program's level, and returns the one that it had.
 pub async fn finish(admin: &Admin) -> Result<Level> {
-    let before = admin.wait_for(MONITORS_AGREE_WITHIN, |status| Ok(status.level)).await?;
+    let levels = |status: &ClusterStatus| Ok(status.level.map(|level| (level, progress::target(status))));
+    let (before, target) = admin.wait_for(MONITORS_AGREE_WITHIN, levels).await?;
     Level::NEWEST.check_daemon(before)?;
+    ensure!(
+        target == Level::NEWEST,
+        "this program has level {}, and some daemons have level {target}: run this with the daemons' release",
+        Level::NEWEST
+    );
     admin.act(Action::Raise(Level::NEWEST)).await?;
     // A new mount would be refused if it asked a monitor that lags.
     let lags = |answer: &_| matches!(answer, AdminResponse::Status(its) if its.level.is_some_and(|it| it < Level::NEWEST));

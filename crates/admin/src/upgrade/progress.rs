@@ -59,8 +59,7 @@ impl Progress {
 
     fn new(status: &ClusterStatus, clients: Option<Vec<ConnectedClient>>) -> Result<Progress> {
         let level = status.level.context("the monitors have not read the rank map: see `rankfs status`")?;
-        let daemons = daemons(status);
-        let target = daemons.iter().filter_map(|it| it.level).fold(level.max(Level::NEWEST), Level::max);
+        let (daemons, target) = (daemons(status), target(status));
         let mut progress =
             Progress { level, target, daemons, clients: clients.map(processes), to_do: Vec::new() };
         progress.to_do = progress.steps();
@@ -81,10 +80,10 @@ impl Progress {
             let why = "The release after that one will not serve them";
             let mounts = below("mount", level).map(|count| {
                 let how = "run `rankfs mount --replace PATH` there";
-                ("replace_mounts", format!("Install the release of level {level} on the nodes of {count} older mounts, and {how}. {why}."))
+                ("replace_mounts", format!("Install the release of level {level} on the nodes of the older mounts ({count}), and {how}. {why}."))
             });
             let programs = below("program", level).map(|count| {
-                ("restart_programs", format!("Let {count} programs with a librankfs.so from before level {level} end, or restart them. {why}."))
+                ("restart_programs", format!("Let the programs with a librankfs.so from before level {level} ({count}) end, or restart them. {why}."))
             });
             mounts.into_iter().chain(programs)
         };
@@ -104,6 +103,10 @@ impl Progress {
         let steps = clients_to(level).chain(down).chain(old).chain(finish).chain(last);
         steps.map(|(code, advice)| Step { code, advice }).collect()
     }
+}
+
+pub(super) fn target(status: &ClusterStatus) -> Level {
+    daemons(status).iter().filter_map(|it| it.level).chain(status.level).fold(Level::NEWEST, Level::max)
 }
 
 fn daemons(status: &ClusterStatus) -> Vec<Process> {

@@ -45,6 +45,7 @@ pub enum Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let store = ClusterConfig::load(dir)?.pools().open_metadata()?;
+    rankfs_monitor::backup::refuse_later_level(&store).await.map_err(anyhow::Error::msg)?;
     // A retired rank's heir deletes its journal.
     let map = stored_map(&store).await.unwrap_or_default();
     let has_retired = |rank| map.service(rank).is_some_and(Service::is_retired);
