@@ -4,7 +4,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::mpsc::Receiver,
+    sync::mpsc::{Receiver, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -25,6 +25,7 @@ pub enum Fault {
 pub struct Faults {
     pub moves: u64,
     pub takeovers: u64,
+    pub replacements: u64,
 }
 
 pub struct Cluster {
@@ -74,6 +75,18 @@ impl Cluster {
             }
         }
         Ok(faults)
+    }
+
+    /// Returns how often it has succeeded. A mount may refuse while a rank is being taken over.
+    pub fn replace_mounts_until(&self, end: Receiver<()>) -> u64 {
+        let mut replaced = 0;
+        for mount in self.mounts.iter().cycle() {
+            if end.recv_timeout(Duration::from_secs(1) / MOUNTS as u32) != Err(RecvTimeoutError::Timeout) {
+                break;
+            }
+            replaced += u64::from(self.rankfs(&["mount", "--replace", &mount.to_string_lossy()]).is_ok());
+        }
+        replaced
     }
 
     /// What the calls cannot show: damage to the stored namespace, and a panic that a takeover hid.

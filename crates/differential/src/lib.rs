@@ -46,6 +46,9 @@ pub struct Options {
     /// Where to keep the cluster and its store, which is much faster in memory
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     pub scratch: PathBuf,
+    /// Also hand each mount to a new process once a second
+    #[arg(long)]
+    pub replace: bool,
 }
 
 pub struct Report {
@@ -70,8 +73,12 @@ pub fn run(options: &Options) -> Result<Report> {
     let (faults, due) = mpsc::sync_channel(1);
     let faults = thread::scope(|scope| {
         let striker = scope.spawn(|| cluster.suffer(due));
+        let (goes_on, end) = mpsc::channel::<()>();
+        let replacer = options.replace.then(|| scope.spawn(|| cluster.replace_mounts_until(end)));
         let compared = take_steps(options.steps, &mut chooser, &mut pair, faults);
-        let faults = striker.join().expect("the thread for faults does not panic")?;
+        drop(goes_on);
+        let mut faults = striker.join().expect("the thread for faults does not panic")?;
+        faults.replacements = replacer.map_or(0, |it| it.join().expect("nor does this one"));
         compared.with_context(|| format!("seed {} found a difference", options.seed)).map(|()| faults)
     })?;
     let tally = pair.finish();
@@ -112,7 +119,10 @@ impl fmt::Display for Report {
         let (holes, atimes) = (self.tally.holes, self.moved_atimes);
         writeln!(out, "Both sides had {holes} holes, and moved {atimes} times of access.")?;
         let calls: u64 = self.tally.outcomes.values().flat_map(|outcomes| outcomes.values()).sum();
-        let Faults { moves, takeovers } = self.faults;
-        writeln!(out, "{calls} calls agreed, through {moves} moves and {takeovers} takeovers.")
+        let Faults { moves, takeovers, replacements } = self.faults;
+        writeln!(
+            out,
+            "{calls} calls agreed, through {moves} moves, {takeovers} takeovers and {replacements} replacements."
+        )
     }
 }

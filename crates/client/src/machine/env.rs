@@ -63,8 +63,8 @@ pub(super) struct Env {
     pub last_chance: Cell<Instant>,
     pub serial: u64,
     /// Messages that wait for company, and when they go without.
-    delayed: Vec<(Conn, Message)>,
-    delayed_until: Instant,
+    pub delayed: Vec<(Conn, Message)>,
+    pub delayed_until: Instant,
 }
 
 impl Env {

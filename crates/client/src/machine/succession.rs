@@ -95,7 +95,16 @@ impl ClientMachine {
             welcomed_in: session.welcomed_in,
             silence: session.silence.clone(),
         };
-        let Env { secret, serial, stats, programs, pages, seen, .. } = env;
+        #[rustfmt::skip]
+        let Env {
+            secret, serial, stats, programs, pages, seen,
+            // The successor has its own.
+            config: _, now: _, wake: _, rng: _, out: _, notices: _, waits: _, spares: _, job_names: _, sync_habit: _,
+            // These last only for one connection.
+            logs: _, has_heard_of_limits: _, delayed: _, delayed_until: _,
+            // There are none at rest.
+            kept: _, last_chance: _,
+        } = env;
         SavedMachine {
             secret: *secret,
             serial: *serial,

@@ -115,7 +115,7 @@ pub fn replace(mount_point: &Path, wish: &Wish) -> io::Result<Option<Replaced>> 
     let mount = table::top_at(mount_point)?;
     let socket = socket_of(&mount, mount.owner);
     let mut channel = Channel::new(UnixStream::connect(&socket).map_err(|error| {
-        io::Error::other(match error.kind() {
+        io::Error::new(error.kind(), match error.kind() {
             io::ErrorKind::PermissionDenied => "only its owner and root may".to_owned(),
             io::ErrorKind::ConnectionRefused => "its process has ended: unmount it, and mount it again".to_owned(),
             _ => format!(

@@ -107,7 +107,7 @@ impl Rank {
             Some(ClientInfo {
                 session: *no,
                 client: record.client,
-                label: record.label.clone(),
+                label: self.sessions.new_label(*no).unwrap_or(&record.label).to_owned(),
                 credential: record.credential.clone(),
                 connected,
                 absent: self.coherence.absent().contains(*no),

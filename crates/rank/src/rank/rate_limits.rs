@@ -56,7 +56,8 @@ impl Rank {
             counters.read_bytes_total = counters.read_bytes_total.wrapping_add(tally.read_bytes);
             counters.written_bytes_total = counters.written_bytes_total.wrapping_add(tally.written_bytes);
         }
-        if self.loads.hear(self.cx.now.instant, no, &record.label, report) {
+        let label = self.sessions.new_label(no).unwrap_or(&record.label);
+        if self.loads.hear(self.cx.now.instant, no, label, report) {
             self.tell_allowances(conn);
         }
     }

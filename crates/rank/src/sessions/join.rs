@@ -32,7 +32,16 @@ pub(super) const MAX_SESSIONS: usize = 1 << 17;
 /// A credential has at most this many sessions for each place that is still free, so it cannot shut the others out.
 const SESSIONS_PER_FREE_PLACE: usize = 3;
 
+fn label_in(hello: &Hello) -> String {
+    hello.label.escape_default().take(MAX_LABEL_BYTES).collect()
+}
+
 impl Sessions {
+    /// None unless the session has gone to another process since it was opened.
+    pub fn new_label(&self, no: SessionNo) -> Option<&str> {
+        self.sessions.get(&no)?.new_label.as_deref()
+    }
+
     pub fn hello(
         &mut self,
         cx: &mut Context,
@@ -77,7 +86,7 @@ impl Sessions {
                 self.close(cx, coherence, conn);
             }
             None if hello.new => {
-                let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
+                let label = label_in(&hello);
                 let no = self.open_session(cx, coherence, hello.token, client, label, identity.name.clone());
                 self.attach(cx, coherence, no, conn, identity, &hello);
             }
@@ -129,6 +138,8 @@ impl Sessions {
         (session.conn, session.may_rest, session.is_resting) = (Some(conn), None, false);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
+        let is_new = |label: &String| cx.db.ledger().sessions.get(&no).is_some_and(|it| it.label != *label);
+        session.new_label = Some(label_in(hello)).filter(is_new).map(String::into_boxed_str);
         self.hear(no, cx.now.instant);
         coherence.connect(cx, no, conn);
     }

@@ -67,6 +67,8 @@ struct Session {
     stage: Stage,
     attempt: u64,
     identity: Arc<Identity>,
+    /// From its last hello, unless the ledger has the same. A mount that is replaced keeps its sessions.
+    new_label: Option<Box<str>>,
     account: Account,
     heard: Instant,
     /// The same, with no silence excused.
@@ -127,6 +129,7 @@ impl Session {
             conn: None,
             stage: Stage::Away,
             attempt: 0,
+            new_label: None,
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
             account,
             heard: now,

@@ -120,7 +120,7 @@ pub fn run(dir: &Path, mut args: Args) -> Result<()> {
     if args.state {
         return show_state(&args.path);
     } else if args.replace {
-        return replace::run(&args.path, args.within, false);
+        return replace::run(&args.path, args.within);
     } else if args.successor {
         return serve(dir, &args.path, &args)
             .inspect_err(|error| Predecessor::tell_of_failure(format!("{error:#}")));

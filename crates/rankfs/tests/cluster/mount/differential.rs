@@ -27,12 +27,23 @@ fn mode(path: &Path) -> u32 {
 
 #[test]
 fn random_calls_get_the_answers_of_a_local_disk() {
+    compare_with_a_disk(false);
+}
+
+#[test]
+fn random_calls_get_the_answers_of_a_local_disk_while_the_mounts_are_replaced() {
+    compare_with_a_disk(true);
+}
+
+fn compare_with_a_disk(replace: bool) {
     const EXT4: i64 = 0xEF53;
     let (disk, scratch) = (std::env::temp_dir(), std::env::temp_dir());
     if !rustix::process::geteuid().is_root() || rustix::fs::statfs(&disk).unwrap().f_type != EXT4 {
         return eprintln!("skipped: it needs root, and ext4 in {}", disk.display());
     }
-    let report = run(&Options { binary: BINARY.into(), seed: 1, steps: 1400, disk, scratch }).unwrap();
+    let report =
+        run(&Options { binary: BINARY.into(), seed: 1, steps: 1400, disk, scratch, replace }).unwrap();
+    assert_eq!(report.faults.replacements > 0, replace, "{report}");
     assert!(report.faults.moves > 0 && report.faults.takeovers > 0 && report.tally.holes > 0, "{report}");
 }
 
