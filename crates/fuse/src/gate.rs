@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{Connection, Opcode, ReplyEmpty, Request, session::Event};
+use crate::{Connection, Opcode, Request, session::Event};
 
 pub struct Gate {
     connection: Connection,
@@ -65,10 +65,9 @@ impl Gate {
         aside.extract_if(.., |it| !Request::parse(it).is_some_and(stays)).for_each(|it| self.send_on(it));
     }
 
-    /// For a request whose work has been undone. It is served again from its start.
-    pub fn put_back(&self, request: Vec<u8>, reply: ReplyEmpty) {
+    /// For a request whose work has been undone, and whose reply has been withheld. It is served again from its start.
+    pub fn put_back(&self, request: Vec<u8>) {
         self.repeat_interrupt(&request);
-        reply.0.withhold();
         let mut aside = self.aside.lock();
         if self.is_closed() { aside.push(request) } else { self.send_on(request) }
     }

@@ -21,11 +21,6 @@ impl Pending {
         Pending { connection: Some(connection.clone()), request }
     }
 
-    /// Somebody else is to answer.
-    pub fn withhold(mut self) {
-        self.connection = None;
-    }
-
     fn send(&mut self, answer: Encoded) {
         if let Some(connection) = self.connection.take() {
             connection.answer(self.request, answer);
@@ -57,6 +52,11 @@ macro_rules! replies {
         impl $name {
             pub fn error(self, errno: Errno) {
                 self.encoded(&Encoded::error(errno));
+            }
+
+            /// The request is to be [served again](crate::Gate::put_back).
+            pub fn withhold(mut self) {
+                self.0.connection = None;
             }
 
             /// The answer must be of this reply's kind, or an error.

@@ -16,7 +16,7 @@ use std::{
 use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
-use rankfs_fuse::{Gate, INodeNo, Request};
+use rankfs_fuse::{Gate, INodeNo, Opcode, Request};
 use rankfs_net::Threads;
 use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ, load::Thread};
 use tokio::sync::oneshot;
@@ -343,10 +343,17 @@ impl Shared {
         };
         match outcome {
             Some(Err(Errno::Stale)) => {
-                self.spawn_wait(pid, if_killed, reply, Box::pin(ready(Err(Errno::Stale))))
+                self.spawn_wait(pid, if_killed, None, reply, Box::pin(ready(Err(Errno::Stale))))
             }
             Some(result) => self.finish(pid, reply, result),
-            None => self.spawn_wait(pid, if_killed, reply, work),
+            None => {
+                // A `setattr` has used up its look for capabilities, and a second one would be taken for the kernel's own.
+                let may_be_put_back =
+                    R::IS_AWAITED && if_killed == IfKilled::Abandon && request.opcode() != Opcode::Setattr;
+                let bytes =
+                    (may_be_put_back && self.directory_locks.may_have_any()).then(|| request.to_bytes());
+                self.spawn_wait(pid, if_killed, bytes, reply, work)
+            }
         }
     }
 
@@ -354,13 +361,14 @@ impl Shared {
         self: &Arc<Self>,
         pid: u32,
         if_killed: IfKilled,
+        request: Option<Vec<u8>>,
         reply: impl Answer<T>,
         work: Pin<Box<impl Future<Output = Result<T>> + Send + 'static>>,
     ) {
         self.waiting.fetch_add(1, SeqCst);
         let mount = self.clone();
         tokio::spawn(async move {
-            mount.wait(pid, if_killed, reply, work).await;
+            mount.wait(pid, if_killed, request, reply, work).await;
             mount.waiting.fetch_sub(1, SeqCst);
         });
     }
@@ -375,6 +383,7 @@ impl Shared {
         &self,
         pid: u32,
         if_killed: IfKilled,
+        request: Option<Vec<u8>>,
         reply: R,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
@@ -389,6 +398,11 @@ impl Shared {
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
             () = self.client.until_stopped(), if R::IS_AWAITED => rankfs_fuse::Errno::EIO,
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => R::IF_KILLED,
+            // Nothing of it has been done yet, and its wait may last for hours.
+            () = self.until_a_directory_holds_up_a_drain(pid), if request.is_some() => {
+                drop(work);
+                return reply.put_back(self, request.unwrap_or_default());
+            }
         };
         // First, because the job may be run again as soon as it has gone.
         drop(work);

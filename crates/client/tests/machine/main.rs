@@ -12,4 +12,5 @@ mod reads;
 mod spares;
 mod stage;
 mod stops;
+mod succession;
 mod syncs;

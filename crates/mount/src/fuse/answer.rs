@@ -34,6 +34,9 @@ pub trait Fail: Send + 'static {
     const IS_AWAITED: bool = true;
 
     fn fail(self, errno: rankfs_fuse::Errno);
+
+    /// Has the request served again from these bytes, by this process or its successor.
+    fn put_back(self, mount: &Shared, request: Vec<u8>);
 }
 
 macro_rules! can_fail {
@@ -41,6 +44,11 @@ macro_rules! can_fail {
         impl Fail for $reply {
             fn fail(self, errno: rankfs_fuse::Errno) {
                 self.error(errno);
+            }
+
+            fn put_back(self, mount: &Shared, request: Vec<u8>) {
+                self.withhold();
+                mount.gate().put_back(request);
             }
         }
     )*};
@@ -70,6 +78,10 @@ impl Fail for Answered {
     const IS_AWAITED: bool = false;
 
     fn fail(self, _: rankfs_fuse::Errno) {}
+
+    fn put_back(self, _: &Shared, _: Vec<u8>) {
+        unreachable!("it waits for no lock");
+    }
 }
 
 impl Answer<()> for Answered {
@@ -93,7 +105,7 @@ impl Answer<Locked> for ReplyEmpty {
         match locked {
             Locked::Yes => self.ok(),
             Locked::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
-            Locked::PutAside(request) => mount.gate().put_back(request, self),
+            Locked::PutAside(request) => self.put_back(mount, request),
             Locked::Deadlock => self.error(rankfs_fuse::Errno::EDEADLK),
         }
     }

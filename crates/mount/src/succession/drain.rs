@@ -90,10 +90,7 @@ impl Estate {
             "a request is being served, or it is being unmounted",
         )?;
         let mount = &self.shared;
-        Busy::unless(
-            !mount.has_waiting_requests(),
-            "a call is waiting for a rank, the store or a directory's lock",
-        )?;
+        Busy::unless(!mount.has_waiting_requests(), "a call is waiting for a rank or the store")?;
         Busy::unless(Chore::oldest().is_none(), "the kernel has yet to take a notice")?;
         mount.files.check_at_rest()?;
         let readers = mount.past.readers().ok_or(Busy("a snapshot is being opened"))?;

@@ -8,6 +8,7 @@ use std::{
     io,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ const MOST_THREADS: usize = 8;
 
 pub struct Parts {
     is_loading: bool,
+    /// For saving. A successor that is late is killed.
+    deadline: Option<Instant>,
     by_name: BTreeMap<String, Vec<u8>>,
     /// The first. Nothing is saved or loaded after it.
     error: Option<io::Error>,
@@ -42,8 +45,8 @@ impl<T: Serialize + DeserializeOwned + Send> Table for Mutex<T> {
 }
 
 impl Parts {
-    pub(super) fn to_save() -> Parts {
-        Parts { is_loading: false, by_name: BTreeMap::new(), error: None }
+    pub(super) fn to_save(deadline: Instant) -> Parts {
+        Parts { is_loading: false, deadline: Some(deadline), by_name: BTreeMap::new(), error: None }
     }
 
     pub fn is_loading(&self) -> bool {
@@ -108,7 +111,10 @@ impl Parts {
     }
 
     fn note(&mut self, name: &str, passed: io::Result<()>) {
-        if let Err(error) = passed {
+        let is_late = self.deadline.is_some_and(|it| Instant::now() > it);
+        if is_late {
+            self.error.get_or_insert(io::Error::other("it has not saved its tables in time"));
+        } else if let Err(error) = passed {
             self.error.get_or_insert(io::Error::other(format!("cannot pass the table {name:?}: {error}")));
         }
     }
@@ -124,7 +130,7 @@ impl Parts {
         let names: Vec<String> = channel.receive()?;
         let by_name =
             names.into_iter().map(|name| Ok((name, channel.receive_bytes()?))).collect::<io::Result<_>>()?;
-        Ok(Parts { is_loading: true, by_name, error: None })
+        Ok(Parts { is_loading: true, deadline: None, by_name, error: None })
     }
 
     pub(super) fn check_all_loaded(self) -> io::Result<()> {

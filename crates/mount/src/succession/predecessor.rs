@@ -22,7 +22,10 @@ use super::{
     requests::{Outcome, file_at},
     waiter,
 };
-use crate::fuse::{attach::Tripwire, readers::spawn_blocking};
+use crate::{
+    State,
+    fuse::{attach::Tripwire, readers::spawn_blocking},
+};
 
 /// For a successor to connect, while this process still serves.
 pub(super) const TIME_TO_START: Duration = Duration::from_secs(60);
@@ -70,6 +73,9 @@ impl Estate {
     async fn hand_over(&self, wish: &Wish, succession: &Succession) -> io::Result<Option<Replaced>> {
         if wish.unless_running && file_at("/proc/self/exe".as_ref())? == wish.file {
             return Ok(None);
+        }
+        if let state @ State::Stopped(_) = self.shared.state() {
+            return Err(io::Error::other(format!("it has {state}, which a new process would not mend")));
         }
         let (successor, mut channel) = self.start_successor(wish, succession).await?;
         let process = successor.id();
@@ -148,7 +154,7 @@ impl Estate {
         let not_at_rest =
             |busy| io::Error::other(format!("it has not come to rest within {within:?}, as {busy}"));
         let offered = self.drain(began + within).await.map_err(not_at_rest).and_then(|()| {
-            let (drained, mut parts) = (began.elapsed(), Parts::to_save());
+            let (drained, mut parts) = (began.elapsed(), Parts::to_save(began + within));
             self.pass(&mut parts);
             parts.pass("open requests", || self.open_requests(), |()| ());
             self.baton.offer(successor);

@@ -26,6 +26,7 @@ pub struct Waits(Mutex<Vec<Weak<Wait>>>);
 /// What a waiting job has to do with circles.
 #[derive(Clone)]
 pub struct Waiter {
+    pub thread: u32,
     pub mark: WaitMark,
     /// The owners of the ranks' locks that it will keep while it waits.
     pub keeps: Vec<u64>,
@@ -46,6 +47,10 @@ impl Waits {
         waits.retain(|it| it.strong_count() > 0);
         waits.push(Arc::downgrade(&wait));
         wait
+    }
+
+    pub fn has(&self, thread: u32) -> bool {
+        self.0.lock().iter().filter_map(Weak::upgrade).any(|it| it.waiter.thread == thread)
     }
 
     /// Somebody waits for this owner.

@@ -43,6 +43,7 @@ use crate::{
 const FLAGS_FOR_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
 /// Of one process's openings with those flags, which it has yet to list. Each costs all its requests a look.
 const MAX_WATCHED_LISTINGS: usize = 16;
+const LOOK_FOR_A_DRAIN_EVERY: Duration = Duration::from_millis(50);
 const LOOK_FOR_THE_END_EVERY: Duration = Duration::from_millis(20);
 /// How long a request waits for the rank's lock, before it looks whether its job still has the kernel's.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -189,6 +190,16 @@ impl DirectoryLocks {
 }
 
 impl Shared {
+    /// Returns once the mount is being [drained](crate::succession), and this thread waits for a rank's lock on a directory.
+    pub async fn until_a_directory_holds_up_a_drain(&self, thread: u32) {
+        loop {
+            sleep(LOOK_FOR_A_DRAIN_EVERY).await;
+            if self.gate().is_closed() && self.directory_locks.waits.has(thread) {
+                return;
+            }
+        }
+    }
+
     /// It comes after the open files.
     pub fn pass_directory_locks(self: &Arc<Self>, parts: &mut Parts) {
         // The open directories bring the first, and nobody waits while the mount is at rest.
@@ -352,7 +363,7 @@ impl Call {
             };
             locks.sort_by_key(|seen| (Some(seen.watched.dir.ino) != refused, seen.watched.dir.ino));
             let keeps = if refused.is_some() { self.relied_on_among(&locks).await } else { Vec::new() };
-            refused = self.copy_all_or_none(&locks, &Waiter { mark, keeps }).await?;
+            refused = self.copy_all_or_none(&locks, &Waiter { thread: self.pid, mark, keeps }).await?;
             if refused.is_none() && self.mount.directory_locks.rely_on(&locks).await {
                 return Ok(());
             }
