@@ -1,7 +1,8 @@
 //! Saving what a client knows, so that another process on the same machine can go on in its place.
 //!
 //! That process may be of the next release, so what is saved is a stored format. Fields are found by their names. A new one needs a
-//! default that is true of a process which never had it, and one whose meaning changes needs a new name. An unknown name is refused, so
+//! default that is true of a process which never had it, and one whose meaning changes needs a new name. A tuple has no names, so it must keep its shape.
+//! An unknown name is refused, so
 //! nothing is ever dropped in silence. The modules here are for `#[serde(with)]`.
 
 /// What must end before a client can be saved, in words.

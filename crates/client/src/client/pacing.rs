@@ -16,7 +16,10 @@ use std::{
 use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, load::Tag, lock::LockMode, ops::Change};
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::Client;
 use crate::{
@@ -44,7 +47,19 @@ pub(super) struct Pacing {
     /// Whether any limit exists. It is read without the machine's lock.
     pub is_on: AtomicBool,
     serves_others: AtomicBool,
+    /// While the client [winds down](Client::wind_down), no call is put off. Each is still charged.
+    is_suspended: AtomicBool,
+    on_suspension: Notify,
     lines: Mutex<FxHashMap<(u32, Option<Tag>), Line>>,
+}
+
+impl Pacing {
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.store(is_suspended, Relaxed);
+        if is_suspended {
+            self.on_suspension.notify_waiters();
+        }
+    }
 }
 
 /// None for what others may be waiting for, and for an administrator's own questions.
@@ -120,7 +135,8 @@ impl Client {
 
     /// Returns when this caller's limits allow it one more request.
     pub async fn await_turn(&self, caller: &Caller) {
-        let look = || self.pause_for(caller);
+        let pacing = &self.0.pacing;
+        let look = || self.pause_for(caller).filter(|_| !pacing.is_suspended.load(Relaxed));
         let (job, left, spacing) = loop {
             match look() {
                 None => return,
@@ -134,7 +150,7 @@ impl Client {
         let began = Instant::now();
         let turn = began + left + spacing * ahead;
         loop {
-            sleep_until(turn.min(Instant::now() + LONGEST_SLEEP)).await;
+            _ = timeout_at(turn.min(Instant::now() + LONGEST_SLEEP), pacing.on_suspension.notified()).await;
             if turn <= Instant::now() || look().is_none() {
                 return;
             }

@@ -29,13 +29,15 @@ impl Client {
     }
 
     pub fn thaw(&self) {
+        self.0.pacing.set_suspended(false);
         self.0.driver.with(|shell, now, out| {
             shell.frozen.take().into_iter().flatten().for_each(|event| shell.handle(now, event, out));
         });
     }
 
-    /// See [`ClientMachine::wind_down`](crate::machine::ClientMachine::wind_down).
+    /// See [`ClientMachine::wind_down`](crate::machine::ClientMachine::wind_down). Until it is thawed, no limit on rates puts a call off.
     pub fn wind_down(&self) {
+        self.0.pacing.set_suspended(true);
         self.0.driver.with(|shell, now, _| shell.machine.wind_down(now.instant));
     }
 

@@ -68,7 +68,10 @@ impl ClientMachine {
         Busy::unless(are_safe && self.unmapped.is_empty(), "some changes are not safe yet")?;
         Busy::unless(self.goodbyes.is_empty(), "a rank has yet to answer a goodbye")?;
         Busy::unless(self.env.kept.is_empty() && self.env.programs.is_at_rest(), "a lock is being changed")?;
-        Busy::unless(self.env.pages.is_at_rest(), "another node is changing a file that is open here")
+        Busy::unless(
+            self.env.pages.is_at_rest(),
+            "an open file's pages wait for its rank, or for another node",
+        )
     }
 
     /// It must be at rest, and be given nothing more unless it is certain that the successor will never speak.

@@ -40,7 +40,7 @@ pub fn abort_switch(device: &str) -> Option<File> {
         let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
         fsconfig_create(&context)?;
         let list = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        openat(list, &name, OFlags::WRONLY, Mode::empty()).map(File::from)
+        openat(list, &name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).map(File::from)
     };
     File::options().write(true).open(format!("{CONNECTIONS}/{name}")).or_else(|_| unmounted()).ok()
 }

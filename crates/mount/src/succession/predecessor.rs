@@ -75,7 +75,9 @@ impl Estate {
             return Ok(None);
         }
         if let state @ State::Stopped(_) = self.shared.state() {
-            return Err(io::Error::other(format!("it has {state}, which a new process would not mend")));
+            return Err(io::Error::other(format!(
+                "it has {state}. A new process would not mend that: end its jobs, unmount it and mount it again"
+            )));
         }
         let (successor, mut channel) = self.start_successor(wish, succession).await?;
         let process = successor.id();

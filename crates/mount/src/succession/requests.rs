@@ -131,5 +131,5 @@ pub fn replace(mount_point: &Path, wish: &Wish) -> io::Result<Option<Replaced>> 
             _ => "its process has ended with no answer. `rankfs mount --state` shows whether a new one serves it",
         })
     });
-    outcome?.map_err(|why| io::Error::other(format!("{why}. The old process goes on")))
+    outcome?.map_err(|why| io::Error::other(format!("{why}\nThe old process goes on.")))
 }
