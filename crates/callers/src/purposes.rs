@@ -1,6 +1,6 @@
 //! What a thread is walking along a path for, from the system call in which it waits.
 
-use std::{cell::OnceCell, ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+use std::{cell::OnceCell, ffi::OsStr, iter::zip, os::unix::ffi::OsStrExt, path::Path};
 
 use libc::*;
 use rankfs_proto::Name;
@@ -47,22 +47,48 @@ const OLDER_PASSING: &[c_long] = &[];
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Pass,
-    /// A rename or an `rmdir`, of paths that end in these names.
-    Change(Vec<Name>),
+    /// A rename or an `rmdir`.
+    Change(Paths),
     /// A mount of something that may, like an overlay, then use directories with no walk at all.
     Stack,
     Unknown,
 }
 
+/// What a change's paths say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Paths {
+    /// Their last names.
+    pub names: Vec<Name>,
+    /// The directories with which they all begin.
+    #[serde(skip)]
+    pub way: Vec<Name>,
+}
+
+impl Paths {
+    fn new(paths: &[Vec<u8>]) -> Paths {
+        let name = |name: &OsStr| Name::new(name.as_bytes());
+        let paths = Vec::from_iter(paths.iter().map(|path| Path::new(OsStr::from_bytes(path))));
+        let ways = paths.iter().map(|path| path.parent().into_iter().flatten().map(name).collect());
+        let shared = |one: Vec<_>, other| zip(one, other).map_while(|(a, b)| (a == b).then_some(a)).collect();
+        Paths {
+            names: paths.iter().map(|path| name(path.file_name().unwrap_or_default())).collect(),
+            way: ways.reduce(shared).unwrap_or_default(),
+        }
+    }
+}
+
 impl Purpose {
-    /// Also gives the text of the call.
-    pub async fn of(pid: u32) -> (Purpose, Option<String>) {
+    /// Also gives the text of the call. Reading a change's paths takes another thread, so `known` is asked for them first.
+    pub async fn of(pid: u32, known: impl Fn(&str) -> Option<Paths>) -> (Purpose, Option<String>) {
         let call = match line_if_asleep(pid) {
             None => waiting_call(pid).await,
             call => call.filter(|call| can_be_believed(call)),
         };
         let purpose = match call.as_deref().map(SystemCall::parse) {
-            Some(Ok(SystemCall { number, arguments })) => purpose(pid, number, arguments).await,
+            Some(Ok(SystemCall { number, arguments })) => {
+                purpose(pid, number, arguments, || known(call.as_deref()?)).await
+            }
             _ => None,
         };
         (purpose.unwrap_or(Purpose::Unknown), call)
@@ -127,16 +153,20 @@ fn only_passes(number: c_long) -> bool {
 }
 
 /// From the addresses of its paths.
-async fn change<const N: usize>(pid: u32, paths: [u64; N]) -> Option<Purpose> {
-    let name = |path: Vec<u8>| {
-        Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes())
-    };
-    let names = paths_at(pid, paths).await.into_iter().map(|path| path.map(name));
-    names.collect::<Option<_>>().map(Purpose::Change)
+async fn change<const N: usize>(pid: u32, paths: [u64; N], known: Option<Paths>) -> Option<Purpose> {
+    Some(Purpose::Change(match known {
+        Some(paths) => paths,
+        None => Paths::new(&paths_at(pid, paths).await.into_iter().collect::<Option<Vec<_>>>()?),
+    }))
 }
 
 #[allow(non_upper_case_globals, reason = "the C library's names")]
-async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpose> {
+async fn purpose(
+    pid: u32,
+    number: c_long,
+    arguments: [u64; 6],
+    known: impl Fn() -> Option<Paths>,
+) -> Option<Purpose> {
     let path = async |index: usize| path_at(pid, arguments[index]).await;
     let is_self_contained = |kind: Vec<u8>| {
         SELF_CONTAINED.split(' ').any(|it| kind.split(|&byte| byte == b'.').next() == Some(it.as_bytes()))
@@ -149,8 +179,8 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpos
     Some(match number {
         _ if only_passes(number) => Purpose::Pass,
         SYS_unlinkat if arguments[2] as c_int & AT_REMOVEDIR == 0 => Purpose::Pass,
-        SYS_unlinkat => change(pid, [arguments[1]]).await?,
-        SYS_renameat | SYS_renameat2 => change(pid, [arguments[1], arguments[3]]).await?,
+        SYS_unlinkat => change(pid, [arguments[1]], known()).await?,
+        SYS_renameat | SYS_renameat2 => change(pid, [arguments[1], arguments[3]], known()).await?,
         SYS_mount
             if mount_flags & MAKES_NO_FILE_SYSTEM != 0 || path(2).await.is_some_and(is_self_contained) =>
         {
@@ -158,9 +188,16 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpos
         }
         SYS_mount | SYS_fsconfig => Purpose::Stack,
         #[cfg(target_arch = "x86_64")]
-        SYS_rmdir => change(pid, [arguments[0]]).await?,
+        SYS_rmdir => change(pid, [arguments[0]], known()).await?,
         #[cfg(target_arch = "x86_64")]
-        SYS_rename => change(pid, [arguments[0], arguments[1]]).await?,
+        SYS_rename => change(pid, [arguments[0], arguments[1]], known()).await?,
         _ => return None,
     })
+}
+
+#[test]
+fn the_way_of_a_rename_ends_where_its_paths_part() {
+    let paths = Paths::new(&["/a/b/c/old".into(), "/a//b/d/c/new/".into()]);
+    assert_eq!(paths.names, ["old", "new"].map(Name::new));
+    assert_eq!(paths.way, ["/", "a", "b"].map(Name::new));
 }

@@ -117,7 +117,7 @@ impl Book {
             && self.kernel.last_core(*dir).is_some_and(|core| !self.must_refuse_a_walk(&core))
     }
 
-    fn names_in(&self, dir: INodeNo) -> &[INodeNo] {
+    pub fn names_in(&self, dir: INodeNo) -> &[INodeNo] {
         self.by_directory.get(&dir).map_or(&[], Vec::as_slice)
     }
 
