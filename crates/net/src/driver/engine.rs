@@ -142,7 +142,7 @@ impl<T> Engine<T> {
         let waiting = || (self.waiting.load(Ordering::Acquire) > 0).then_some(());
         // It does not yield between polls: that could keep every client waiting for a whole time slice.
         if !has_work {
-            waiting().or_else(|| self.spinner.spin_with(std::hint::spin_loop, waiting));
+            waiting().or_else(|| self.spinner.spin_with(|_| std::hint::spin_loop(), waiting));
         }
         let inbox = &mut *self.inbox.lock();
         let queued: usize = inbox.ordinary.iter().take(MESSAGES_PER_TURN).map(Arrival::messages).sum();

@@ -48,10 +48,7 @@ impl LongSpin {
         if !std::mem::replace(&mut self.has_begun, true) && IS_SERVER.load(Relaxed) {
             self.spin = self.spinner.begin().map(|spin| (spin, clock::instant()));
         }
-        if self.spin.is_some() {
-            // Whoever it waits for may need this very core.
-            std::thread::yield_now();
-        }
+        self.spin.iter_mut().for_each(|(spin, _)| spin.give_way());
         self.settle(false);
         self.spin.is_some()
     }
