@@ -156,7 +156,7 @@ def calls_in_ones_own_directory_stay_cheap(cluster, a, b):
         "remove": lambda nth: os.unlink(folder / f"old{nth}"),
     }
     budgets = {"stat": (6, 2), "stat of an absent name": (5, 2), "read": (9, 2)}
-    budgets |= {"create": (10, 5), "rename": (13, 24), "remove": (7, 3)}
+    budgets |= {"create": (10, 5), "rename": (13, 16), "remove": (7, 3)}
     return within(cluster, a, reading_calls(folder) | changes, budgets)
 
 
@@ -181,3 +181,16 @@ def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
     folder = others_software(a)
     setfacl("-R", "-m", f"u:{STRANGER}:rX,g:{STRANGER + 1}:rwX,o::-", a / "home")
     return within(cluster, a, {"stat": reading_calls(folder)["stat"]}, {"stat": (6, 4)})
+
+
+@case("C2542")
+def a_jobs_own_open_directory_costs_one_look_a_trip(cluster, a, b):
+    """`tar -C` keeps one open that it never lists, and so could lock at any time."""
+    folder, opened = others_software(a), []
+
+    def stat(_):
+        if not opened:
+            opened.append(os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NONBLOCK))
+        os.stat(folder / "file")
+
+    return within(cluster, a, {"stat": stat}, {"stat": (6, 6)})
