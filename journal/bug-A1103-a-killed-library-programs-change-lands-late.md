@@ -24,6 +24,8 @@ These are microseconds a call through a mount, in three runs of 1,000 calls each
 | `unlink` | 1,250, 1,368, 1,209 | 1,452, 1,361, 1,278 |
 | A new file, which is not confirmed | 2,590, 1,534, 1,831 | 2,274, 2,024, 1,764 |
 
+That trip is now taken [only if another client has looked](508-confirming-only-what-was-looked-at.md) since the change was sent.
+
 **A keeper** now [holds a dead mount's jobs](492-a-keeper-outlives-the-mount.md) until its changes have expired. `a_killed_mounts_job_stays_until_its_change_has_expired` fails on `bec01b4e`. The confirmations stay, since both processes can be killed at once.
 
 **What is left** without a keeper.

@@ -1,0 +1,11 @@
+# C2542. A job's open directory slows each of its requests
+
+State: mended
+
+**How it showed.** A trace of the mount under `tar -C` had an opening of `/proc/PID/statm`, two reads of it and a read of `fdinfo` before each of 23,000 requests. None took the fast path.
+
+**Cause.** `tar` keeps its directory open and never lists it, so it [could lock it](bug-C14-directory-flock-is-local.md) at any time. The look for that lock first made sure that the caller was not in `execve`, where other looks block. A child of the opener went through another thread as well.
+
+**Mend.** Once a descriptor's `fdinfo` has been opened, one read of that shows that it still leads to the directory and has no lock. That read never blocks, so it needs no guard and no other thread, and the fast path makes it too. Anything else that it shows leads to the whole look, as before.
+
+**Test.** `a_jobs_own_open_directory_costs_one_look_a_trip`.
