@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** Once a descriptor's `fdinfo` has been opened, one read of that shows that it still leads to the directory and has no lock. That read never blocks, so it needs no guard and no other thread, and the fast path makes it too. Anything else that it shows leads to the whole look, as before.
 
-**Test.** `a_jobs_own_open_directory_costs_one_look_a_trip`.
+**Test.** `a_jobs_own_open_directory_costs_about_a_look_a_trip`. A `stat` of six trips took 26 reads in `/proc`, and now takes 7.
