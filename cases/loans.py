@@ -55,8 +55,10 @@ def stopped(cluster, mount):
 
 @case("C441")
 def a_strangers_stat_looks_no_directory_up(cluster, a, b):
+    """The directories are not root's, so each takes a second trip for its list."""
     (b / DEEP).mkdir(parents=True)
     (b / DEEP / "file").touch()
+    subprocess.run(["chown", "-R", str(STRANGER + 1), b], check=True)
     lending, plain = (mount_with(cluster, it, "-o", f"{it},acl") for it in ("lend", "nolend"))
     os.seteuid(STRANGER)
     try:
