@@ -106,7 +106,8 @@ fn a_killed_jobs_lines_are_kept_if_nobody_has_written_since() {
 fn a_successor_waits_for_the_lines_of_a_node_that_is_in_touch() {
     let [unclaimed, claimed] = [Some(Breach::UnclaimedLog), None].map(|breach| {
         Breach::plant(breach);
-        let (mut script, _, [_, other]) = with_lines(1);
+        let (mut script, _, [job, other]) = with_lines(1);
+        (11..=18).for_each(|stamp| _ = script.perform(job, append(stamp)));
         script.run_for(3);
         // The lines are too long for a message, so this keeps them from being committed.
         let node = script.cluster.clients[script.ids[0]];
