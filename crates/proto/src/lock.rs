@@ -22,6 +22,8 @@ pub const KEPT_FOR: Duration = Duration::from_millis(25);
 pub const MARKED_FOR: Duration = Duration::from_secs(1);
 /// In a lock's `pid`. Linux has no process with so high a number.
 const KEEPABLE: u32 = 1 << 31;
+/// Likewise, but only in a request.
+const AHEAD: u32 = 1 << 30;
 
 /// How long a refusal waits for the lock's holder to say that it still has it.
 pub const HOLDERS_TIME: Duration = Duration::from_secs(3);
@@ -79,9 +81,23 @@ impl FileLock {
         FileLock { pid: self.pid | KEEPABLE, ..self }
     }
 
+    /// Its client asks for it ahead of its owner. So a refusal reaches nobody, and need not be confirmed by a holder.
+    pub fn is_ahead(&self) -> bool {
+        self.pid & AHEAD != 0
+    }
+
+    pub fn ahead(self) -> FileLock {
+        FileLock { pid: self.pid | KEEPABLE | AHEAD, ..self }
+    }
+
+    /// As a row has it.
+    pub fn granted(self) -> FileLock {
+        FileLock { pid: self.pid & !AHEAD, ..self }
+    }
+
     /// As its owner asked for it.
     pub fn unmarked(self) -> FileLock {
-        FileLock { pid: self.pid & !KEEPABLE, ..self }
+        FileLock { pid: self.pid & !(KEEPABLE | AHEAD), ..self }
     }
 
     pub fn clipped_to(self, range: &FileLock) -> FileLock {

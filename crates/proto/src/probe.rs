@@ -127,6 +127,8 @@ pub enum Breach {
     UnfencedTruncation,
     /// A client says that it holds a lock which it only keeps.
     KeptLockRefuses,
+    /// A client takes locks ahead of an owner while another's test of that file is with the rank.
+    AheadOfATest,
     /// A client takes a kept lock again, though it may have been evicted.
     KeptWithoutLease,
     /// A client starts a program under a lock that it has called idle.

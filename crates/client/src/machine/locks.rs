@@ -71,7 +71,7 @@ impl Locks {
         let around =
             FileLock { first: lock.first.saturating_sub(1), last: lock.last.saturating_add(1), ..*lock };
         let alike = held.within(around).filter(|(old, by)| (old.mode, by.session) == (lock.mode, session));
-        let joined = alike.fold(*lock, |new, (old, _)| FileLock {
+        let joined = alike.fold(lock.granted(), |new, (old, _)| FileLock {
             first: new.first.min(old.first),
             last: new.last.max(old.last),
             ..new

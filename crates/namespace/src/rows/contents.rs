@@ -153,6 +153,11 @@ impl Chunk {
         self.extents.is_empty() && self.changes.is_empty()
     }
 
+    /// As [`encode`](super::encode) does, but with no copy, and several times as fast for a long list of changes.
+    pub fn encode(self) -> super::Value {
+        postcard::to_stdvec(&<(Outline, Bytes)>::from(self)).expect("every row can be encoded").into()
+    }
+
     /// `bytes` count from the start of the file.
     pub fn note_change(&mut self, bytes: Range<u64>, origin: Origin) {
         self.note_changes([bytes], origin);

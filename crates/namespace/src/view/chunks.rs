@@ -138,7 +138,7 @@ impl View<'_> {
         if chunk.is_empty() && !is_stored {
             return Ok(());
         }
-        self.write(file.rank, Key::Chunk(file.ino, index), (!chunk.is_empty()).then(|| rows::encode(&chunk)))
+        self.write(file.rank, Key::Chunk(file.ino, index), (!chunk.is_empty()).then(|| chunk.encode()))
     }
 
     /// A dead row counts too, since sweeping it will free the block.

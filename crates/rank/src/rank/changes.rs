@@ -172,7 +172,7 @@ impl Rank {
         match (&request.change, outcome.clone()) {
             (Change::Lock { file, lock }, Outcome::Done) => self.yield_to_waiter(file.ino, no, lock)?,
             (Change::Lock { file, lock }, Outcome::Error(Errno::Again))
-                if !self.lock_holders.is_given_up(file.ino, no, request.id) =>
+                if !lock.is_ahead() && !self.lock_holders.is_given_up(file.ino, no, request.id) =>
             {
                 let doubt =
                     self.ask_holder((file.ino, author.client, lock), &mut task.met_lock_at, remote)?;

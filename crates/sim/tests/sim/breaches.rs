@@ -369,6 +369,11 @@ fn range_stays_dropped() {
 }
 
 #[test]
+fn ahead_of_a_test() {
+    is_noticed_by_script(Breach::AheadOfATest, crate::kept_locks::stride_beside_a_test);
+}
+
+#[test]
 fn untold_passing() {
     is_noticed_by_script(Breach::UntoldPassing, crate::page_ranges::calm_races);
 }

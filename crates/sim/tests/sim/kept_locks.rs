@@ -223,6 +223,112 @@ fn keeping_locks_changes_no_answer() {
     races();
 }
 
+fn piece(mode: LockMode, owner: u64, number: u64) -> FileLock {
+    record(mode, owner, (10 * number, 10 * number + 4))
+}
+
+fn stride(scene: &mut Scene, client: ClientId, file: Handle, pieces: std::ops::Range<u64>) {
+    let look = scene.begin_read(client, Read::Core { node: file });
+    scene.finish(look);
+    pieces.for_each(|number| repeat(scene, client, file, piece(Exclusive, 0, number), 1));
+}
+
+#[test]
+fn an_owner_that_strides_finds_its_locks_taken_and_they_are_in_nobodys_way() {
+    let (mut scene, file) = kept_by_a();
+    set(&mut scene, A, file, whole(Unlock));
+    scene.run_for(seconds(2));
+    stride(&mut scene, A, file, 0..20);
+    scene.run_for(millis(10));
+    let next = scene.begin(A, Change::Lock { file, lock: piece(Exclusive, 0, 20) });
+    scene.run_for(Duration::from_micros(1));
+    assert!(scene.is_answered(next));
+    assert_eq!(set(&mut scene, B, file, piece(Shared, 0, 20)), Some(Outcome::Error(Errno::Again)));
+    assert_eq!(set(&mut scene, B, file, piece(Exclusive, 0, 22)), Some(Outcome::Done));
+    assert_eq!(set(&mut scene, A, file, piece(Exclusive, 1, 23)), Some(Outcome::Done));
+    scene.end();
+}
+
+/// The test waits at the rank for a silent keeper, while the locks ahead are taken.
+pub fn stride_beside_a_test() {
+    let mut scene = Scene::new(1, 2);
+    let dir = scene.dirs[0];
+    let file = scene.by(C).make(dir, "f", Kind::File);
+    scene.exists(B, dir, "f");
+    repeat(&mut scene, B, file, piece(Exclusive, 0, 22), 5);
+    let away = scene.cut_off(B);
+    let test = scene.begin_read(A, Read::TestLock { file, lock: record(Shared, 1, (200, 229)) });
+    stride(&mut scene, A, file, 0..20);
+    for _ in 0..30 {
+        scene.run_for(KEPT_FOR / 2);
+        repeat(&mut scene, A, file, piece(Exclusive, 0, 19), 1);
+    }
+    scene.lift(away);
+    scene.finish(test);
+    let found = scene.history.records[test].result();
+    rankfs_sim::promise!(found == Some(&Ok(Value::Lock(None))), "a test has found {found:?}");
+    scene.end();
+}
+
+#[test]
+fn a_test_is_shown_no_lock_that_was_only_taken_ahead() {
+    stride_beside_a_test();
+}
+
+/// Owners on two clients stride over each other's pieces, and sometimes hold one, beside faults.
+fn race_of_strides(seed: u64) {
+    let mut scene = Scene::with(Shape::new(2, 3), seed);
+    let (mut dice, dirs, mut home) = (Dice::new(seed), scene.dirs.clone(), 0);
+    let file = scene.by(C).make(dirs[0], "f", Kind::File);
+    let owners = [(A, 0), (A, 1), (B, 0)];
+    for _ in 0..4 {
+        let mut walks = owners.map(|(client, _)| {
+            let look = scene.begin_read(client, Read::Core { node: file });
+            scene.finish(look);
+            (dice.within(0..=12), dice.within(2..=3), dice.one_of(&[Shared, Exclusive, Exclusive]), false, None)
+        });
+        let (mut fault, mut calls) = (None, Vec::new());
+        for step in 0..400 {
+            let index = dice.below(owners.len());
+            let ((client, owner), (at, length, mode, holds, call)) = (owners[index], &mut walks[index]);
+            if call.is_none_or(|call| scene.is_answered(call)) {
+                let lock = piece(if *holds { Unlock } else { *mode }, owner, *at);
+                *call = Some(if dice.chance(0.01) {
+                    scene.begin_read(client, Read::TestLock { file, lock: piece(Exclusive, owner, *at + 3) })
+                } else {
+                    (*at, *holds) = (*at + *length * u64::from(*holds), !*holds);
+                    scene.begin(client, Change::Lock { file, lock })
+                });
+                calls.extend(*call);
+            }
+            match (step == 250).then(|| dice.below(6)) {
+                Some(0) => fault = Some(scene.cut_off(client)),
+                Some(1) => fault = Some(scene.kill(home as u16)),
+                Some(2) => {
+                    calls.push(scene.begin(C, rename((dirs[home], "f"), (dirs[1 - home], "f"))));
+                    home = 1 - home;
+                }
+                _ => {}
+            }
+            scene.run_for(dice.any_scale(Duration::from_micros(20), millis(3)));
+        }
+        if let Some(fault) = fault {
+            scene.run_for(dice.any_scale(millis(100), seconds(20)));
+            scene.lift(fault);
+        }
+        calls.into_iter().for_each(|call| _ = scene.finish(call));
+        for (client, owner) in owners {
+            set(&mut scene, client, file, FileLock { owner, ..whole(Unlock) });
+        }
+    }
+    scene.end();
+}
+
+#[test]
+fn locking_ahead_changes_no_answer() {
+    (0..40).for_each(race_of_strides);
+}
+
 #[test]
 fn waiters_are_called_in_their_order_even_after_a_takeover() {
     let mut scene = Scene::new(1, 2);

@@ -14,17 +14,20 @@
 //! A lock that is only kept is nobody's, so its loss stops nothing. But a rank cannot tell whether a silent client has taken
 //! it again, and must wait for the eviction. That is why the time is so short (journal 206).
 
+mod strides;
+
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use rankfs_proto::{
     Caller, Errno, Handle, Ino, Instant,
-    lock::{FileLock, KEPT_FOR, LockFamily, LockMode, MARKED_FOR},
+    lock::{FileLock, KEPT_FOR, LockFamily, LockMode, MARKED_FOR, MAX_LOCKS_REPLACED},
     machine::Conn,
     mark,
     ops::{Change, Outcome},
     probe::Breach,
 };
 
+use self::strides::Stride;
 use super::{Call, ClientMachine, Read, SessionId, Ticket, Value, env::OWN_TICKETS};
 use crate::{Result, lock_set::LockSet};
 
@@ -32,8 +35,8 @@ const RETURNS_BEFORE_KEEPING: u32 = 3;
 /// None of a file's locks is kept for this long after one has been in somebody's way. A waiter asks more often.
 const WANTED_FOR: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// For one file. Each is given back by a request of its own.
-const MOST_KEPT: usize = 256;
+/// For one file.
+const MOST_KEPT: usize = 512;
 
 pub type LockOwner = (LockFamily, u64);
 
@@ -44,6 +47,8 @@ pub(super) struct KeptLocks {
     /// Every request for a lock or an unlock that has yet to be answered.
     open: BTreeMap<Ticket, (Ino, FileLock)>,
     waiting: Vec<(Ticket, Call)>,
+    /// The tests that are with a rank.
+    tests: BTreeMap<Ticket, Ino>,
     /// A lock has been given back since those were looked at.
     has_news: bool,
 }
@@ -66,6 +71,7 @@ struct Habit {
     until: Instant,
     /// Set while any of its locks may be marked.
     marks_end: Option<Instant>,
+    stride: Stride,
 }
 
 fn owner(lock: &FileLock) -> LockOwner {
@@ -75,6 +81,7 @@ fn owner(lock: &FileLock) -> LockOwner {
 impl KeptLocks {
     /// For the end of any call. Says whether it was one of our own, of which no caller knows.
     pub fn on_finish(&mut self, ticket: Ticket, result: &Result<Value>, now: Instant) -> bool {
+        self.tests.remove(&ticket);
         let Some((ino, lock)) = self.open.remove(&ticket) else { return false };
         if ticket < OWN_TICKETS.start {
             // The time that its rank took is no absence.
@@ -84,6 +91,11 @@ impl KeptLocks {
         }
         self.has_news = true;
         self.files.entry(ino).and_modify(|file| match result {
+            Ok(Value::Changed { outcome: Outcome::Done, .. }) if lock.is_ahead() => {}
+            _ if lock.is_ahead() => {
+                file.forget(lock);
+                file.wanted_until = now + WANTED_FOR;
+            }
             Ok(Value::Changed { outcome: Outcome::Done, .. }) => file.forget(lock),
             Ok(Value::Changed { outcome: Outcome::Error(Errno::Stale), .. }) => {
                 file.forget(lock);
@@ -151,6 +163,9 @@ impl ClientMachine {
                 if let Some(session) = self.change_kept(file.ino, lock) {
                     self.env
                         .finish(ticket, Ok(Value::Changed { outcome: Outcome::Done, early: false, session }));
+                    if lock.mode != LockMode::Unlock {
+                        self.lock_ahead(file.ino, lock);
+                    }
                     return None;
                 }
                 (file, lock)
@@ -158,7 +173,10 @@ impl ClientMachine {
             Call::Read {
                 read: Read::TestLock { file, lock } | Read::QueueForLock { file, lock, .. },
                 ..
-            } => (file, lock),
+            } => {
+                self.env.kept.tests.insert(ticket, file.ino);
+                (file, lock)
+            }
             _ => return Some(call),
         };
         let (ino, now) = (handle.ino, self.env.now);
@@ -206,6 +224,9 @@ impl ClientMachine {
                     .and_modify(|it| _ = it.marks_end.get_or_insert(now + MARKED_FOR));
             }
             self.env.kept.open.insert(ticket, (ino, *lock));
+            if lock.mode != LockMode::Unlock {
+                self.lock_ahead(ino, *lock);
+            }
         }
         Some(call)
     }
@@ -225,13 +246,16 @@ impl ClientMachine {
             inquiries: Vec::new(),
         });
         let new =
-            || Habit { caller: caller.clone(), returns: 0, is_away: false, until: now, marks_end: None };
+            || Habit { caller: caller.clone(), returns: 0, is_away: false, until: now, marks_end: None, stride: Stride::default() };
         let habit = file.owners.entry(owner(lock)).or_insert_with(new);
         let was_away = mem::replace(&mut habit.is_away, lock.mode == LockMode::Unlock);
         if habit.is_away {
             habit.until = now + KEPT_FOR;
-        } else if was_away {
-            habit.returns = if now < habit.until { habit.returns.saturating_add(1) } else { 0 };
+        } else {
+            habit.stride.note(*lock);
+            if was_away {
+                habit.returns = if now < habit.until { habit.returns.saturating_add(1) } else { 0 };
+            }
         }
         self.env.wake_by(now + KEPT_FOR);
     }
@@ -239,11 +263,14 @@ impl ClientMachine {
     /// Carries out a lock or an unlock with no request, if the rank's locks can stay as they are. Returns their session.
     fn change_kept(&mut self, ino: Ino, lock: FileLock) -> Option<SessionId> {
         let (now, file) = (self.env.now, self.env.kept.files.get(&ino)?);
-        // Any request of this owner's that is under way may take the mark from a neighbouring lock.
-        let whole_file = FileLock { first: 0, last: u64::MAX, ..lock };
+        // A request of this owner's for a lock with no mark may take that from a neighbouring one.
+        let may_unmark = |(of, open): &(Ino, FileLock)| {
+            (*of, owner(open)) == (ino, owner(&lock)) && open.mode != LockMode::Unlock && !open.is_keepable()
+        };
         if !file.may_keep_for(owner(&lock), now)
             || lock.first > lock.last
-            || self.env.kept.is_changing(ino, &whole_file)
+            || self.env.kept.is_changing(ino, &lock)
+            || self.env.kept.open.values().any(may_unmark)
         {
             return None;
         }
@@ -273,7 +300,18 @@ impl ClientMachine {
         let Some(file) = kept_locks.files.get(&ino).filter(|file| now >= file.retry_at) else { return };
         let due =
             file.kept.iter().filter(|(kept, _)| is_meant(file, kept) && !kept_locks.is_changing(ino, kept));
-        self.ask_for_owners(ino, due.map(|(kept, mode)| FileLock { mode, ..kept }).collect());
+        let due: Vec<_> = due.map(|(kept, mode)| FileLock { mode, ..kept }).collect();
+        // One unlock does for several, if their owner has nothing between them.
+        let go_together = |one: &FileLock, next: &FileLock| {
+            let between = || FileLock { first: one.last + 1, last: next.first - 1, ..*one };
+            owner(one) == owner(next)
+                && [one.mode, next.mode] == [LockMode::Unlock; 2]
+                && one.last + 1 < next.first
+                && self.locks.within(ino, between()).next().is_none()
+                && !kept_locks.is_changing(ino, &between())
+        };
+        let runs = due.chunk_by(go_together).flat_map(|run| run.chunks(MAX_LOCKS_REPLACED));
+        self.ask_for_owners(ino, runs.map(|run| FileLock { last: run[run.len() - 1].last, ..run[0] }).collect());
     }
 
     /// Asks anew for the marked locks that their owners still hold, once nothing is kept for them.
