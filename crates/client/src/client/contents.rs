@@ -158,6 +158,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn prefetch(&self, opening: OpeningId, range: std::ops::Range<u64>) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.prefetch(opening, range));
+    }
+
     pub(crate) fn confirm_open(&self, opening: OpeningId) {
         self.0.driver.with(|shell, _, _| shell.contents.machine.confirm_open(opening));
     }

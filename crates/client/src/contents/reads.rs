@@ -11,6 +11,7 @@ use rankfs_proto::{
 use super::{
     Contents, OpId, OpeningId, Parts,
     fetcher::{Gathered, Reader},
+    file::Opening,
     ops::{Running, Step, Stop},
     shares::Share,
 };
@@ -199,6 +200,17 @@ impl Contents {
         let known = (found.core.clone(), within(&found.extents, range).collect());
         self.layouts.insert(file.ino, first_chunk, found);
         Ok(known)
+    }
+
+    /// For an owner that knows what will be read, in whatever order. It fetches only what it has the extents of.
+    pub fn prefetch(&mut self, opening: OpeningId, range: Range<u64>) {
+        let Some(Opening { file, caller, sealed, .. }) = self.openings.get(&opening) else { return };
+        let open = &self.files[&file.ino];
+        let version = sealed.as_ref().map_or(open.seen().version, |core| core.version);
+        if let Some((_, extents)) = self.layouts.get(file.ino, version, range) {
+            let share = Share { rank: open.handle.rank, uid: caller.uid };
+            self.fetcher.prefetch(&mut self.outbox, share, &extents, true);
+        }
     }
 
     /// Returns what to read ahead. Streams share a third of the cache, so that nothing is evicted before it is used.

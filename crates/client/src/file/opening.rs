@@ -124,6 +124,11 @@ impl File {
         }
     }
 
+    /// Begins to fetch bytes that will soon be read.
+    pub fn prefetch(&self, range: Range<u64>) {
+        self.client().prefetch(self.opening, range);
+    }
+
     pub async fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
         let most = Settings::default().max_write();
         for (part, skip) in data.chunks(most).zip((0..).step_by(most)) {

@@ -7,7 +7,7 @@
 //! It finds the file by its node id, in a directory whose name is the same secret. A touch opens nothing, so no lease
 //! holds it up, and nothing that the helper may do would give access to anyone else who learned the secret.
 //!
-//! It has the kernel *write back* a file's dirty pages in bulk, or *evict* some, through an opening that can neither read nor write.
+//! It has the kernel *write back* a file's dirty pages in bulk, *evict* some, or *read ahead*, through an opening that can neither read nor write.
 //!
 //! It *outwaits* a call that holds a file's lock, and so gives the mount a request under that lock, by asking to remove an attribute that no file can have.
 //!
@@ -22,6 +22,7 @@
 
 mod binds;
 mod eviction;
+mod read_ahead;
 mod renames;
 mod watchdog;
 
@@ -62,8 +63,8 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
-use self::eviction::Eviction;
 pub(crate) use self::watchdog::abort_switch;
+use self::{eviction::Eviction, read_ahead::ReadAhead};
 use crate::succession::Chore;
 use crate::{
     callers::{self, links},
@@ -293,6 +294,11 @@ impl Helper {
         let errand = Eviction { evicted: evicted.into(), looked_for: looked_for.into() };
         self.ask(&errand.to_string(), &format!("{UNHEEDED}{}", id.0))
             .map_ok(|pages| pages.chars().map(|page| page != eviction::GONE).collect())
+    }
+
+    /// The same for filling the cache with these bytes.
+    pub fn read_ahead(&self, id: INodeNo, range: Range<u64>) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(&ReadAhead(range).to_string(), &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
     }
 
     /// The same for writing back by `fsync`, which takes the file's lock. Before Linux 6.16, only that waits for the write-backs' answers.
@@ -527,7 +533,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 .iter()
                 .try_fold(0, |_, it| it.run(&file).map(|pages| _ = own_left.set(pages)).map(|()| 0))
         };
-        let opens = fsyncs || evicts || write_back_from.is_some();
+        let read_ahead = ReadAhead::parse(errand);
+        let opens = fsyncs || evicts || write_back_from.is_some() || read_ahead.is_some();
         // `path` ends in the file itself, or with `follows` in a link to it.
         let run_on = Arc::new(move |path: &Path, follows: bool| {
             let flags = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
@@ -537,6 +544,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 Err(rustix::io::Errno::WOULDBLOCK)
             } else if let Some(from) = write_back_from {
                 write_back(&open(path, how, Mode::empty())?, from).map(|()| 0)
+            } else if let Some(read_ahead) = &read_ahead {
+                open(path, how, Mode::empty()).map(|file| read_ahead.run(&file)).map(|()| 0)
             } else if evicts {
                 evict(open(path, how, Mode::empty())?)
             } else if syncs {

@@ -291,10 +291,13 @@ impl Call {
         file: FileHandle,
         offset: u64,
         length: u32,
-        fills_cache: bool,
+        (fills_cache, is_the_helpers): (bool, bool),
     ) -> Result<Option<Bytes>> {
         let open = self.mount.open_files.get(file)?;
         self.note_read(&open).await;
+        if fills_cache && !is_the_helpers {
+            self.note_fill((file, &open), offset..offset + u64::from(length));
+        }
         if open.is_sealed {
             self.read_file(open.id, &open.file, offset, length).await.map(Some)
         } else if fills_cache {
@@ -427,6 +430,7 @@ impl Call {
         if open.access.write {
             open.file.outwait_passed_pages().await;
         }
+        self.mount.streams.end(open.id, file).await;
         settled.and(flushed).and(unlocked)
     }
 
@@ -457,6 +461,7 @@ impl Call {
             self.end_watches_if_deleted(open.id);
         }
         let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), self.flush_writes(&open));
+        self.mount.streams.end(open.id, file).await;
         flushed.and(unlocked)
     }
 }

@@ -19,9 +19,11 @@ mod open_files;
 mod rehearsals;
 mod removals;
 mod set_id;
+mod streams;
 mod unopened;
 mod writes;
 
+pub use self::streams::Streams;
 pub use attributes::Xattr;
 pub use containers::bound_entries::BoundEntries;
 pub use contents::{OpenFile, Source};

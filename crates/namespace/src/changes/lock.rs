@@ -21,7 +21,8 @@ pub fn lock(view: &mut View, author: &Author, ino: Ino, lock: &FileLock) -> Step
     view.plan.safe_only = true;
     let most = if view.home(ino)?.is_directory() { MAX_LOCKS_PER_DIRECTORY } else { MAX_LOCKS_PER_FILE };
     require(lock.first <= lock.last, Errno::Invalid)?;
-    let mut new = HeldLock { client: author.client, rank: view.rank, session: author.session, lock: lock.granted() };
+    let mut new =
+        HeldLock { client: author.client, rank: view.rank, session: author.session, lock: lock.granted() };
     let mut table = FileLocks::open(view, ino)?;
     let own = table.touched_by(author.client, lock)?;
     let splits = own.iter().any(|old| old.lock.left_after(lock).count() > 1);

@@ -285,7 +285,13 @@ fn race_of_strides(seed: u64) {
         let mut walks = owners.map(|(client, _)| {
             let look = scene.begin_read(client, Read::Core { node: file });
             scene.finish(look);
-            (dice.within(0..=12), dice.within(2..=3), dice.one_of(&[Shared, Exclusive, Exclusive]), false, None)
+            (
+                dice.within(0..=12),
+                dice.within(2..=3),
+                dice.one_of(&[Shared, Exclusive, Exclusive]),
+                false,
+                None,
+            )
         });
         let (mut fault, mut calls) = (None, Vec::new());
         for step in 0..400 {

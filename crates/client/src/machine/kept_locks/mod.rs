@@ -245,8 +245,14 @@ impl ClientMachine {
             retry_at: now,
             inquiries: Vec::new(),
         });
-        let new =
-            || Habit { caller: caller.clone(), returns: 0, is_away: false, until: now, marks_end: None, stride: Stride::default() };
+        let new = || Habit {
+            caller: caller.clone(),
+            returns: 0,
+            is_away: false,
+            until: now,
+            marks_end: None,
+            stride: Stride::default(),
+        };
         let habit = file.owners.entry(owner(lock)).or_insert_with(new);
         let was_away = mem::replace(&mut habit.is_away, lock.mode == LockMode::Unlock);
         if habit.is_away {
@@ -311,7 +317,10 @@ impl ClientMachine {
                 && !kept_locks.is_changing(ino, &between())
         };
         let runs = due.chunk_by(go_together).flat_map(|run| run.chunks(MAX_LOCKS_REPLACED));
-        self.ask_for_owners(ino, runs.map(|run| FileLock { last: run[run.len() - 1].last, ..run[0] }).collect());
+        self.ask_for_owners(
+            ino,
+            runs.map(|run| FileLock { last: run[run.len() - 1].last, ..run[0] }).collect(),
+        );
     }
 
     /// Asks anew for the marked locks that their owners still hold, once nothing is kept for them.

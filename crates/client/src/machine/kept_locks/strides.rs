@@ -47,12 +47,15 @@ impl ClientMachine {
     /// For each lock that an owner has been given from those that are kept, or has asked its rank for.
     pub(super) fn lock_ahead(&mut self, ino: Ino, lock: FileLock) {
         let (now, whom) = (self.env.now, owner(&lock));
-        let Some(file) = self.env.kept.files.get(&ino).filter(|file| file.may_keep_for(whom, now)) else { return };
+        let Some(file) = self.env.kept.files.get(&ino).filter(|file| file.may_keep_for(whom, now)) else {
+            return;
+        };
         let stride = &file.owners[&whom].stride;
         // As many again may be kept behind it.
         let count = stride.steps.min(MOST_AHEAD).min((MOST_KEPT / 4 / file.owners.len()) as u64);
         // A test that is waiting at the rank would be shown a lock that nobody has.
-        let is_tested = self.env.kept.tests.values().any(|&tested| tested == ino) && !Breach::AheadOfATest.planted();
+        let is_tested =
+            self.env.kept.tests.values().any(|&tested| tested == ino) && !Breach::AheadOfATest.planted();
         if stride.steps < STEPS_BEFORE_LOCKING_AHEAD
             || is_tested
             || stride.ahead(count.div_ceil(2)).is_none_or(|next| file.kept.covers(next))
@@ -63,7 +66,8 @@ impl ClientMachine {
             let around = FileLock { first: next.first - 1, last: next.last.saturating_add(1), ..*next };
             let mut asked = self.env.kept.open.values().filter(|(of, _)| *of == ino).map(|(_, lock)| lock);
             self.locks.within(ino, around).next().is_none()
-                && !asked.any(|it| if it.owner == next.owner { it.overlaps(&around) } else { it.excludes(next) })
+                && !asked
+                    .any(|it| if it.owner == next.owner { it.overlaps(&around) } else { it.excludes(next) })
         };
         let next: Vec<_> = (1..=count).filter_map(|steps| stride.ahead(steps)).filter(is_free).collect();
         let file = self.env.kept.files.get_mut(&ino).expect("it was just there");

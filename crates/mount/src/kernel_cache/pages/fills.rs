@@ -88,7 +88,7 @@ impl Pages {
             () = self.until(|state| is_beyond(state).then_some(())) => {}
             filled = self.fill_from_file(thread, serial, range.clone(), read) => return filled,
         }
-        self.note_served(range, &[]).await;
+        self.note_served(range, &Bytes::new()).await;
         Ok(Some(Bytes::new()))
     }
 

@@ -84,7 +84,7 @@ impl Pages {
     pub async fn write(
         &self,
         thread: u32,
-        (offset, bytes): (u64, &[u8]),
+        (offset, bytes): (u64, &Bytes),
         is_cached: bool,
         write: impl Future<Output = Result<Placement>>,
     ) -> Result<()> {

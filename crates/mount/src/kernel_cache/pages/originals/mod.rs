@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::Errno;
@@ -25,7 +26,7 @@ use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, sweeps::page_bytes};
 use crate::kernel_cache::release;
 use crate::succession::Table;
 
-const BOUNDS: Bounds = Bounds { young: 256 << 20, old: 64 << 20, batch: 8 << 20 };
+const BOUNDS: Bounds = Bounds { young: 256 << 20, old: 64 << 20, batch: 8 << 20, run: table::usual_run() };
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
 
 /// Before Linux 6.16, a page counts as written back once it has been copied.
@@ -61,14 +62,14 @@ impl Originals {
 
 impl Pages {
     /// For the answer to a read of whole pages into the cache.
-    pub(super) async fn note_served(&self, range: Range<u64>, bytes: &[u8]) {
+    pub(super) async fn note_served(&self, range: Range<u64>, bytes: &Bytes) {
         self.kernel().note_pages_served(self.id, range, bytes).await;
         self.review_storing();
         self.keep_within_bound();
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.
-    pub(super) fn note_written(&self, offset: u64, bytes: &[u8]) {
+    pub(super) fn note_written(&self, offset: u64, bytes: &Bytes) {
         let Originals { table, spill } = &self.kernel().originals;
         table.lock().amend(self.id, offset, bytes, spill);
         self.review_storing();
@@ -110,9 +111,12 @@ impl Kernel {
         self.originals.table.lock().release(id);
     }
 
-    async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+    async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &Bytes) {
         let had_many = self.may_have_many_stores(id);
-        self.originals.table.lock().serve(id, range, bytes);
+        // They may be a small part of a block, all of which they would keep in memory.
+        let is_shared = self.originals.table.lock().may_share(id, bytes.len());
+        let own = is_shared.then(|| Bytes::copy_from_slice(bytes));
+        self.originals.table.lock().serve(id, range, own.as_ref().unwrap_or(bytes));
         if !had_many && self.may_have_many_stores(id) {
             self.helper.prepare();
         }

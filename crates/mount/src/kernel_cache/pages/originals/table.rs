@@ -2,6 +2,10 @@
 //!
 //! An original is *young* at first. Beyond a bound the oldest become *old*: their pages are to be evicted, and they are forgotten
 //! once those have been seen to be gone. If old ones gather, as they do for a mapping, they are spilled. If that lags, jobs wait.
+//!
+//! The pages of one long request are kept together, as a [run](runs).
+
+mod runs;
 
 use std::{
     borrow::Cow,
@@ -11,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use rankfs_fuse::INodeNo;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -39,6 +44,13 @@ pub struct Bounds {
     pub old: usize,
     /// How much becomes old, or is spilled, at once.
     pub batch: usize,
+    /// So much of one request makes a run.
+    #[serde(skip, default = "usual_run")]
+    pub run: usize,
+}
+
+pub const fn usual_run() -> usize {
+    128 << 10
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +96,9 @@ struct Mappable {
     openings: u32,
     /// By page number.
     in_memory: BTreeMap<u64, Original>,
+    /// By their first pages. Those are in no other place.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    runs: BTreeMap<u64, runs::Run>,
     /// Those that have an old page.
     windows: BTreeMap<u64, Window>,
     /// The old pages whose eviction has yet to be tried.
@@ -178,6 +193,7 @@ impl Originals {
         let file = self.files.remove(&id).unwrap_or_default();
         self.with_pages.remove(&id);
         file.in_memory.values().for_each(|original| self.dequeue(original));
+        file.runs.values().for_each(|run| self.dequeue_run(run));
         self.slots.used_up.extend(file.windows.values().filter_map(|window| window.slot));
     }
 
@@ -190,11 +206,15 @@ impl Originals {
     }
 
     pub fn has_any(&self, id: INodeNo) -> bool {
-        self.files.get(&id).is_some_and(|file| !file.in_memory.is_empty() || !file.windows.is_empty())
+        self.files.get(&id).is_some_and(|file| {
+            !file.in_memory.is_empty() || !file.windows.is_empty() || !file.runs.is_empty()
+        })
     }
 
     pub fn has_many(&self, id: INodeNo) -> bool {
-        self.files.get(&id).is_some_and(|file| file.in_memory.len() >= MANY_PAGES || !file.windows.is_empty())
+        self.files.get(&id).is_some_and(|file| {
+            file.in_memory.len() >= MANY_PAGES || !file.windows.is_empty() || !file.runs.is_empty()
+        })
     }
 
     /// Whether the kernel may be given more of this file's pages now.
@@ -203,21 +223,32 @@ impl Originals {
         self.files.get(&id).is_none_or(|file| self.old.bytes <= most(file))
     }
 
+    /// Whether so many bytes of this file may be kept as they are given. They should then have an allocation of their own.
+    pub fn may_share(&self, id: INodeNo, length: usize) -> bool {
+        length >= self.bounds.run && self.files.contains_key(&id)
+    }
+
     /// For whole pages that the kernel has read. Those beyond the bytes are zeros.
-    pub fn serve(&mut self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+    pub fn serve(&mut self, id: INodeNo, range: Range<u64>, bytes: &Bytes) {
         if self.files.contains_key(&id) {
-            let mut pages = bytes.chunks(self.page_bytes as usize);
-            for offset in range.step_by(self.page_bytes as usize) {
+            let kept = self.keep_as_run(id, range.start, bytes).end;
+            let mut pages = bytes[kept..].chunks(self.page_bytes as usize);
+            for offset in (range.start + kept as u64..range.end).step_by(self.page_bytes as usize) {
                 self.keep(id, offset / self.page_bytes, Some(pages.next().unwrap_or_default()));
             }
         }
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.
-    pub fn amend(&mut self, id: INodeNo, offset: u64, bytes: &[u8], spill: &impl Spill) {
-        if !self.files.contains_key(&id) {
-            return;
+    pub fn amend(&mut self, id: INodeNo, offset: u64, bytes: &Bytes, spill: &impl Spill) {
+        if self.files.contains_key(&id) {
+            let kept = self.keep_as_run(id, offset, bytes);
+            self.amend_pages(id, offset, &bytes[..kept.start], spill);
+            self.amend_pages(id, offset + kept.end as u64, &bytes[kept.end..], spill);
         }
+    }
+
+    fn amend_pages(&mut self, id: INodeNo, offset: u64, bytes: &[u8], spill: &impl Spill) {
         for (number, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let page = if part.len() as u64 == self.page_bytes {
                 Cow::Borrowed(part)
@@ -274,6 +305,9 @@ impl Originals {
             let bytes = original.bytes.as_deref().ok_or(io::Error::other("it could not be read earlier"))?;
             return Ok(Some(Cow::Borrowed(bytes)));
         }
+        if let Some(page) = self.page_in_run(id, number) {
+            return Ok(Some(Cow::Borrowed(page)));
+        }
         let Some(at) = self.place_of(id, number) else { return Ok(None) };
         let mut page = vec![0; self.page_bytes as usize];
         spill.read(at, &mut page).map(|()| Some(Cow::Owned(page)))
@@ -287,27 +321,12 @@ impl Originals {
     }
 
     fn keep(&mut self, id: INodeNo, number: u64, page: Option<&[u8]>) {
-        self.forget(id, number);
+        self.forget_all(id, number..number + 1);
         self.last_serial += 1;
         let original = Original { serial: self.last_serial, bytes: page.map(without_last_zeros) };
-        self.young.push(id, number, &original);
+        self.young.push(original.serial, (id, number), original.cost());
         self.with_pages.insert(id);
         self.files.get_mut(&id).expect("it is open").in_memory.insert(number, original);
-    }
-
-    fn forget(&mut self, id: INodeNo, number: u64) {
-        let Some(file) = self.files.get_mut(&id) else { return };
-        if let Some(window) = file.windows.get_mut(&window_of(number)) {
-            window.old &= !bit_of(number);
-            window.spilled &= !bit_of(number);
-            if window.old == 0 {
-                self.slots.used_up.extend(window.slot);
-                file.windows.remove(&window_of(number));
-            }
-            file.due.remove(number);
-            file.tried.remove(number);
-        }
-        file.in_memory.remove(&number).inspect(|original| self.dequeue(original));
     }
 
     fn dequeue(&mut self, original: &Original) {
@@ -321,14 +340,19 @@ impl Originals {
         let (mut files, is_over) = (Vec::new(), self.young.bytes > self.bounds.young);
         while is_over
             && self.young.bytes > self.bounds.young.saturating_sub(self.bounds.batch)
-            && let Some((_, (id, number))) = self.young.pages.pop_first()
+            && let Some((serial, (id, number))) = self.young.pages.pop_first()
         {
             let file = self.files.get_mut(&id).expect("it has a page");
-            let original = &file.in_memory[&number];
-            self.young.bytes -= original.cost();
-            self.old.push(id, number, original);
-            file.windows.entry(window_of(number)).or_default().old |= bit_of(number);
-            *file.due.0.entry(window_of(number)).or_default() |= bit_of(number);
+            let (cost, pages) = match file.runs.get(&number) {
+                Some(run) => (run.cost(), run.pages(self.page_bytes)),
+                None => (file.in_memory[&number].cost(), 1),
+            };
+            self.young.bytes -= cost;
+            self.old.push(serial, (id, number), cost);
+            for (window, bits) in by_window(number..number + pages) {
+                file.windows.entry(window).or_default().old |= bits;
+                *file.due.0.entry(window).or_default() |= bits;
+            }
             files.extend((!std::mem::replace(&mut file.is_evicting, true)).then_some(id));
         }
         files
@@ -364,10 +388,13 @@ impl Originals {
         let page_bytes = self.page_bytes;
         let runs = round.evicted.iter().chain(&round.looked_for);
         let pages = runs.flat_map(|run| run.start / page_bytes..run.end / page_bytes);
-        for (number, _) in pages.zip(are_resident).filter(|(_, is_resident)| !**is_resident) {
-            if self.files.get_mut(&id).is_some_and(|file| file.tried.remove(number)) {
-                self.forget(id, number);
-            }
+        let Some(file) = self.files.get_mut(&id) else { return };
+        let gone = pages
+            .zip(are_resident)
+            .filter(|&(number, is_resident)| !is_resident && file.tried.remove(number));
+        let gone: Vec<_> = gone.map(|(number, _)| number).collect();
+        for run in gone.chunk_by(|one, next| one + 1 == *next) {
+            self.forget_all(id, run[0]..run[run.len() - 1] + 1);
         }
     }
 
@@ -381,9 +408,10 @@ impl Originals {
         let (mut pages, mut bytes, page_bytes) = (Vec::new(), 0, self.page_bytes);
         let erased = std::mem::take(&mut self.slots.used_up);
         self.slots.free.extend(&erased);
+        self.split_oldest_runs();
         for &(id, number) in self.old.pages.values().take_while(|_| self.old.bytes > self.bounds.old) {
             let file = self.files.get_mut(&id).expect("it has a page");
-            let original = &file.in_memory[&number];
+            let Some(original) = file.in_memory.get(&number) else { break };
             let Some(page) = original.bytes.clone() else { continue };
             let window = file.windows.get_mut(&window_of(number)).expect("it is old");
             let slot = *window.slot.get_or_insert_with(|| self.slots.take());
@@ -425,9 +453,9 @@ impl Batch {
 }
 
 impl Queue {
-    fn push(&mut self, id: INodeNo, number: u64, original: &Original) {
-        self.pages.insert(original.serial, (id, number));
-        self.bytes += original.cost();
+    fn push(&mut self, serial: u64, page: (INodeNo, u64), cost: usize) {
+        self.pages.insert(serial, page);
+        self.bytes += cost;
     }
 }
 
@@ -494,6 +522,15 @@ fn bit_of(number: u64) -> u64 {
     1 << (number % WINDOW_PAGES)
 }
 
+/// The bits of these pages.
+fn by_window(pages: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+    (window_of(pages.start)..pages.end.div_ceil(WINDOW_PAGES)).map(move |window| {
+        let first = pages.start.max(window * WINDOW_PAGES);
+        let count = pages.end.min((window + 1) * WINDOW_PAGES) - first;
+        (window, (u64::MAX >> (WINDOW_PAGES - count)) << (first % WINDOW_PAGES))
+    })
+}
+
 fn place(slot: u64, number: u64, page_bytes: u64) -> u64 {
     (slot * WINDOW_PAGES + number % WINDOW_PAGES) * page_bytes
 }
@@ -506,7 +543,8 @@ fn without_last_zeros(page: &[u8]) -> Arc<[u8]> {
 fn by_page(page_bytes: u64, offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, usize, &[u8])> {
     let skip = (offset % page_bytes) as usize;
     let (first, rest) = bytes.split_at(bytes.len().min(page_bytes as usize - skip));
-    let parts = [(skip, first)].into_iter().chain(rest.chunks(page_bytes as usize).map(|part| (0, part)));
+    let first = Some((skip, first)).filter(|_| !bytes.is_empty());
+    let parts = first.into_iter().chain(rest.chunks(page_bytes as usize).map(|part| (0, part)));
     (offset / page_bytes..).zip(parts).map(|(number, (skip, part))| (number, skip, part))
 }
 

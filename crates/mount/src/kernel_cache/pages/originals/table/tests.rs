@@ -8,7 +8,7 @@ use super::*;
 
 const PAGE: usize = 4;
 const COST: usize = PAGE + OVERHEAD;
-const BOUNDS: Bounds = Bounds { young: 12 * COST, old: 4 * COST, batch: 2 * COST };
+const BOUNDS: Bounds = Bounds { young: 12 * COST, old: 4 * COST, batch: 2 * COST, run: 3 * PAGE };
 const FILE: INodeNo = INodeNo(7);
 
 #[derive(Default)]
@@ -37,6 +37,10 @@ impl Spill for Disk {
         }
         Ok(())
     }
+}
+
+fn copy(bytes: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(bytes)
 }
 
 struct Page {
@@ -70,10 +74,30 @@ impl Node {
         if self.kernel.contains_key(&(id, number)) || !self.table.has_room_for(id) {
             return false;
         }
-        self.table.serve(id, number * PAGE as u64..(number + 1) * PAGE as u64, &bytes);
+        self.table.serve(id, number * PAGE as u64..(number + 1) * PAGE as u64, &copy(&bytes));
         self.kernel.insert((id, number), Page { bytes, clean: bytes, is_mapped });
         self.keep_within_bounds();
         true
+    }
+
+    /// One request for several pages, which is a fill if the kernel has none of them, and otherwise a write.
+    fn transfer(&mut self, id: INodeNo, first: u64, pages: &[[u8; PAGE]], is_mapped: bool) {
+        if !self.table.has_room_for(id) {
+            return;
+        }
+        let (numbers, offset, bytes) =
+            (first..first + pages.len() as u64, first * PAGE as u64, copy(&pages.concat()));
+        if numbers.clone().any(|number| self.kernel.contains_key(&(id, number))) {
+            self.table.amend(id, offset, &bytes, &self.disk);
+        } else {
+            self.table.serve(id, offset..offset + bytes.len() as u64, &bytes);
+        }
+        self.kernel.extend(
+            numbers
+                .zip(pages)
+                .map(|(number, &bytes)| ((id, number), Page { bytes, clean: bytes, is_mapped })),
+        );
+        self.keep_within_bounds();
     }
 
     fn keep_within_bounds(&mut self) {
@@ -87,7 +111,7 @@ impl Node {
         let found = self.table.differences(id, offset, &page.bytes, &self.disk).unwrap();
         let stored = (0..PAGE).filter(|&at| page.bytes[at] != page.clean[at]);
         assert!(found.into_iter().flatten().eq(stored), "page {number} has a wrong original, or none");
-        self.table.amend(id, offset, &page.bytes, &self.disk);
+        self.table.amend(id, offset, &copy(&page.bytes), &self.disk);
         page.clean = page.bytes;
         self.keep_within_bounds();
     }
@@ -142,19 +166,33 @@ impl Node {
 
 #[test]
 fn every_page_that_the_kernel_has_keeps_its_original_within_the_bounds() {
-    let (files, mut spilled) = ([FILE, INodeNo(8)], 0);
+    race(false);
+}
+
+#[test]
+fn so_do_those_of_runs() {
+    race(true);
+}
+
+fn race(has_runs: bool) {
+    let (files, mut spilled, mut in_any_runs) = ([FILE, INodeNo(8)], 0, 0);
     for seed in 0..60 {
         let (mut dice, mut node) = (StdRng::seed_from_u64(seed), Node::new(&files));
         for _ in 0..4000 {
             // The pages lie in three windows.
             let (id, number) = (files[dice.random_range(0..2)], dice.random_range(0..30) * 5);
+            let number = if has_runs { 54 + number / 5 } else { number };
+            if has_runs && dice.random_bool(0.15) {
+                let pages = [(); 6].map(|()| [(); PAGE].map(|()| dice.random_range(0..3)));
+                node.transfer(id, number, &pages[..dice.random_range(2..=6)], dice.random_bool(0.3));
+            }
             let (at, bytes) = (dice.random_range(0..PAGE), [(); PAGE].map(|()| dice.random_range(0..3)));
             match (dice.random_range(0..100), node.kernel.get_mut(&(id, number))) {
                 (0..30, None) => _ = node.fill(id, number, bytes, dice.random_bool(0.7)),
                 (0..10, Some(page)) => page.bytes[at] = bytes[0],
                 (10..15, Some(page)) => {
                     (page.bytes[at], page.clean[at]) = (bytes[0], bytes[0]);
-                    node.table.amend(id, number * PAGE as u64 + at as u64, &bytes[..1], &node.disk);
+                    node.table.amend(id, number * PAGE as u64 + at as u64, &copy(&bytes[..1]), &node.disk);
                     node.keep_within_bounds();
                 }
                 (15..20, Some(page)) => page.is_mapped = false,
@@ -176,9 +214,14 @@ fn every_page_that_the_kernel_has_keeps_its_original_within_the_bounds() {
                 _ => {}
             }
             let in_memory = node.table.files.values().flat_map(|file| file.in_memory.values());
-            let bytes: usize = in_memory.map(Original::cost).sum();
+            let runs = node.table.files.values().flat_map(|file| file.runs.values());
+            let in_runs: usize = runs.clone().map(|run| run.pages(PAGE as u64) as usize).sum();
+            let bytes: usize = in_memory.map(Original::cost).chain(runs.map(runs::Run::cost)).sum();
             assert_eq!(bytes, node.table.young.bytes + node.table.old.bytes);
-            assert!(bytes <= BOUNDS.young + 4 * BOUNDS.old + BOUNDS.batch + COST, "seed {seed}");
+            // These pages are so small that a run costs far less than they do once it is split.
+            let most = BOUNDS.young + 4 * BOUNDS.old + BOUNDS.batch + COST;
+            assert!(bytes <= if has_runs { 6 * most } else { most }, "seed {seed}");
+            in_any_runs += in_runs;
         }
         spilled += node.disk.bytes.borrow().len();
         files.iter().for_each(|&id| node.table.release(id));
@@ -186,7 +229,7 @@ fn every_page_that_the_kernel_has_keeps_its_original_within_the_bounds() {
         (0..9).for_each(|_| node.spill());
         assert!(node.disk.bytes.borrow().is_empty() && node.table.young.bytes + node.table.old.bytes == 0);
     }
-    assert!(spilled > 0);
+    assert!(spilled > 0 && (in_any_runs > 0) == has_runs);
 }
 
 #[test]
@@ -206,7 +249,7 @@ fn an_original_that_cannot_be_read_is_never_guessed() {
     assert_eq!(node.map_pages(1000), 1000);
     node.disk.is_broken.set(true);
     assert!(node.table.differences(FILE, 0, &[2; PAGE], &node.disk).is_err());
-    node.table.amend(FILE, 1, &[3], &node.disk);
+    node.table.amend(FILE, 1, &copy(&[3]), &node.disk);
     node.disk.is_broken.set(false);
     assert!(node.table.differences(FILE, 0, &[1; PAGE], &node.disk).is_err());
     assert_eq!(node.table.differences(FILE, 4, &[1, 0, 0, 1, 2], &node.disk).unwrap(), [1..3, 4..5]);
