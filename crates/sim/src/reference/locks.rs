@@ -1,4 +1,4 @@
-//! File locks, a byte at a time. The workload locks only the first few bytes, and "all the rest".
+//! File locks.
 
 use std::collections::BTreeMap;
 
@@ -6,32 +6,16 @@ use rankfs_proto::lock::{FileLock, LockFamily, LockMode};
 
 use super::{Context, Span};
 
-/// The last byte stands for all that follow.
-const LAST_BYTE: u64 = 3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Byte {
-    flock: bool,
-    offset: u64,
-}
-
-/// For each locked byte and each client and owner: whether the lock is exclusive, and when its session ends.
+/// By client, family, owner and first byte, each with when its session ends. One owner's never overlap.
 #[derive(Clone, Debug, Default, Hash)]
-pub struct Locks(BTreeMap<(Byte, usize, u64), (bool, Span)>);
-
-fn bytes(lock: &FileLock) -> impl Iterator<Item = Byte> {
-    let flock = lock.family == LockFamily::Flock;
-    (lock.first..=lock.last.min(LAST_BYTE)).map(move |offset| Byte { flock, offset })
-}
+pub struct Locks(BTreeMap<(usize, LockFamily, u64, u64), (FileLock, Span)>);
 
 impl Locks {
     /// Whether a lock surely conflicts, and whether one may. They differ while its session is being evicted.
     pub fn in_the_way(&self, context: &Context, lock: &FileLock) -> (bool, bool) {
         let (mut surely, mut maybe) = (false, false);
-        for (&(byte, client, owner), &(exclusive, ends)) in &self.0 {
-            let clash = lock.mode == LockMode::Exclusive || (lock.mode == LockMode::Shared && exclusive);
-            if clash && (client, owner) != (context.client, lock.owner) && bytes(lock).any(|own| own == byte)
-            {
+        for (&(client, ..), (held, ends)) in &self.0 {
+            if held.excludes(lock) && (client, held.owner) != (context.client, lock.owner) {
                 maybe |= context.call.from <= ends.until;
                 surely |= context.call.until <= ends.from;
             }
@@ -40,12 +24,14 @@ impl Locks {
     }
 
     pub fn take(&mut self, context: &Context, lock: &FileLock) {
-        for byte in bytes(lock) {
-            let key = (byte, context.client, lock.owner);
-            match lock.mode {
-                LockMode::Unlock => self.0.remove(&key),
-                mode => self.0.insert(key, (mode == LockMode::Exclusive, context.session_ends)),
-            };
+        let key = |first| (context.client, lock.family, lock.owner, first);
+        let replaced: Vec<_> =
+            self.0.extract_if(key(0)..=key(u64::MAX), |_, (held, _)| held.overlaps(lock)).collect();
+        for (_, (held, ends)) in replaced {
+            self.0.extend(held.left_after(lock).map(|part| (key(part.first), (part, ends))));
+        }
+        if lock.mode != LockMode::Unlock {
+            self.0.insert(key(lock.first), (*lock, context.session_ends));
         }
     }
 }

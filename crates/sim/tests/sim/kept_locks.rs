@@ -238,14 +238,16 @@ fn an_owner_that_strides_finds_its_locks_taken_and_they_are_in_nobodys_way() {
     let (mut scene, file) = kept_by_a();
     set(&mut scene, A, file, whole(Unlock));
     scene.run_for(seconds(2));
-    stride(&mut scene, A, file, 0..20);
-    scene.run_for(millis(10));
-    let next = scene.begin(A, Change::Lock { file, lock: piece(Exclusive, 0, 20) });
-    scene.run_for(Duration::from_micros(1));
-    assert!(scene.is_answered(next));
-    assert_eq!(set(&mut scene, B, file, piece(Shared, 0, 20)), Some(Outcome::Error(Errno::Again)));
-    assert_eq!(set(&mut scene, B, file, piece(Exclusive, 0, 22)), Some(Outcome::Done));
-    assert_eq!(set(&mut scene, A, file, piece(Exclusive, 1, 23)), Some(Outcome::Done));
+    let [first, rest] = [0..3, 3..300].map(|pieces| {
+        let (began, count) = (scene.now(), pieces.clone().count() as u32);
+        stride(&mut scene, A, file, pieces);
+        (scene.now() - began) / count
+    });
+    assert!(rest < first / 5, "a piece took {first:?} at first, and then {rest:?}");
+    set(&mut scene, A, file, piece(Exclusive, 0, 300));
+    assert_eq!(set(&mut scene, B, file, piece(Shared, 0, 300)), Some(Outcome::Error(Errno::Again)));
+    assert_eq!(set(&mut scene, B, file, piece(Exclusive, 0, 302)), Some(Outcome::Done));
+    assert_eq!(set(&mut scene, A, file, piece(Exclusive, 1, 303)), Some(Outcome::Done));
     scene.end();
 }
 
