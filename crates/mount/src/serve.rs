@@ -183,7 +183,7 @@ impl Shared {
             // The successor has its own from its start.
             kernel_checks_acls: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
             // These are empty at rest, or only save time.
-            waiting: _, closings: _, rehearsals: _, recent_groups: _, kills: _,
+            waiting: _, closings: _, rehearsals: _, recent_groups: _, kills: _, streams: _,
         } = &**self;
         kernel.pass(parts, client);
         self.pass_sealed(parts);

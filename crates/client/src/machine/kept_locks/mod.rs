@@ -428,7 +428,7 @@ impl KeptLocks {
     }
 
     pub fn is_empty(&self) -> bool {
-        let KeptLocks { files, open, waiting, has_news: _ } = self;
+        let KeptLocks { files, open, waiting, tests: _, has_news: _ } = self;
         files.is_empty() && open.is_empty() && waiting.is_empty()
     }
 }
