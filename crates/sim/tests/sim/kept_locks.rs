@@ -227,10 +227,16 @@ fn piece(mode: LockMode, owner: u64, number: u64) -> FileLock {
     record(mode, owner, (10 * number, 10 * number + 4))
 }
 
-fn stride(scene: &mut Scene, client: ClientId, file: Handle, pieces: std::ops::Range<u64>) {
+/// Returns how many of the pieces had to wait.
+fn stride(scene: &mut Scene, client: ClientId, file: Handle, pieces: std::ops::Range<u64>) -> usize {
     let look = scene.begin_read(client, Read::Core { node: file });
     scene.finish(look);
-    pieces.for_each(|number| repeat(scene, client, file, piece(Exclusive, 0, number), 1));
+    let is_slow = |number: &u64| {
+        let began = scene.now();
+        repeat(scene, client, file, piece(Exclusive, 0, *number), 1);
+        scene.now() - began > millis(1)
+    };
+    pieces.filter(is_slow).count()
 }
 
 #[test]
@@ -238,12 +244,10 @@ fn an_owner_that_strides_finds_its_locks_taken_and_they_are_in_nobodys_way() {
     let (mut scene, file) = kept_by_a();
     set(&mut scene, A, file, whole(Unlock));
     scene.run_for(seconds(2));
-    let [first, rest] = [0..3, 3..300].map(|pieces| {
-        let (began, count) = (scene.now(), pieces.clone().count() as u32);
-        stride(&mut scene, A, file, pieces);
-        (scene.now() - began) / count
-    });
-    assert!(rest < first / 5, "a piece took {first:?} at first, and then {rest:?}");
+    assert_eq!(stride(&mut scene, A, file, 0..3), 3);
+    // That outlasts a mark.
+    let slow = stride(&mut scene, A, file, 3..300);
+    assert!(slow < 75, "{slow} pieces had to wait");
     set(&mut scene, A, file, piece(Exclusive, 0, 300));
     assert_eq!(set(&mut scene, B, file, piece(Shared, 0, 300)), Some(Outcome::Error(Errno::Again)));
     assert_eq!(set(&mut scene, B, file, piece(Exclusive, 0, 302)), Some(Outcome::Done));

@@ -329,8 +329,9 @@ impl ClientMachine {
         let Some(file) = files.get_mut(&ino).filter(|file| now >= file.retry_at) else { return };
         let mut due = Vec::new();
         for (&whom, habit) in file.owners.iter_mut().filter(|(_, habit)| habit.is_losing_marks(now)) {
-            let asked = open.values().filter(|(of, _)| *of == ino).map(|&(_, lock)| lock);
-            if file.kept.iter().map(|(kept, _)| kept).chain(asked).any(|lock| owner(&lock) == whom) {
+            let asked = || open.values().filter(|(of, lock)| (*of, owner(lock)) == (ino, whom));
+            if file.kept.iter().any(|(kept, _)| owner(&kept) == whom) || asked().any(|it| it.1.is_keepable())
+            {
                 continue;
             }
             let ((family, owner), mode) = (whom, LockMode::Unlock);
@@ -338,7 +339,9 @@ impl ClientMachine {
                 self.locks.within(ino, FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX });
             let mut marked = held.map(|(lock, _)| lock).filter(FileLock::is_keepable).peekable();
             habit.marks_end.take_if(|_| marked.peek().is_none());
-            due.extend(marked.take(MOST_KEPT).map(FileLock::unmarked));
+            if asked().next().is_none() {
+                due.extend(marked.take(MOST_KEPT).map(FileLock::unmarked));
+            }
         }
         self.ask_for_owners(ino, due);
     }
