@@ -1,5 +1,6 @@
 """Long streams: the helper reads ahead of them, and their originals are kept in runs. And locks that are taken ahead."""
 
+import ctypes
 import fcntl
 import mmap
 import os
@@ -24,15 +25,20 @@ def read(file: int, mib: int) -> bytes:
     return b"".join(os.read(file, MIB) for _ in range(mib))
 
 
-def cached_mib(path: Path) -> int:
-    return int(subprocess.check_output(["fincore", "--bytes", "--noheadings", "--output", "RES", path])) // MIB
+def cached_mib(file: int) -> int:
+    with mmap.mmap(file, 0, access=mmap.ACCESS_COPY) as mapping:
+        states = ctypes.create_string_buffer(len(mapping) // mmap.PAGESIZE)
+        start = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        assert ctypes.CDLL(None).mincore(ctypes.c_void_p(start), ctypes.c_size_t(len(mapping)), states) == 0
+    return sum(state & 1 for state in states.raw) * mmap.PAGESIZE // MIB
 
 
 @case("B2561")
 def what_has_been_read_ahead_follows_another_nodes_changes(cluster: Cluster, a: Path, b: Path) -> Verdict:
     contents, file = filled(b / "f", 128), os.open(a / "f", os.O_RDONLY)
     found = read(file, 64)
-    is_ahead = soon(lambda: cached_mib(a / "f") >= 72, 20)
+    is_ahead = soon(lambda: cached_mib(file) >= 72, 20)
+    cached = cached_mib(file)
     with (b / "f").open("r+b") as other:
         for at in range(64 * MIB, 128 * MIB, MIB + 1000):
             contents[at : at + 3] = b"new"
@@ -40,7 +46,7 @@ def what_has_been_read_ahead_follows_another_nodes_changes(cluster: Cluster, a: 
         other.truncate(100 * MIB + 5)
     os.close(os.open(a / "f", os.O_RDONLY))
     is_right = found + read(file, 64) == contents[: 100 * MIB + 5]
-    return is_ahead and is_right, f"read ahead: {is_ahead}; right: {is_right}"
+    return is_ahead and is_right, f"{cached} MiB were cached after 64; right: {is_right}"
 
 
 @case("B2561")
