@@ -1,12 +1,13 @@
 """A job's own log, whose appends are buffered under a lease."""
 
 import ctypes
+import itertools
 import multiprocessing
 import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -100,6 +101,37 @@ def another_nodes_writer_comes_after_the_buffered_lines(cluster: Cluster, a: Pat
         os.write(log, line)
     found = lines_of(b / "log")
     return found == [*lines, b"other\n", *lines], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A2563")
+def an_opening_that_is_older_than_the_lease_finds_the_true_end(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    ways: dict[str, Callable[[int], int]] = {
+        "seek": lambda other: os.lseek(other, 0, os.SEEK_END),
+        "fstat": lambda other: os.fstat(other).st_size,
+        "read": lambda other: len(os.read(other, 1 << 20)),
+    }
+    lines, wrong = numbered("job", 6), []
+    for (way, find_end), direct in itertools.product(ways.items(), (0, os.O_DIRECT)):
+        name = f"{way}-{direct}"
+        log, other = os.open(a / name, AS_SLURM_DOES), os.open(b / name, os.O_RDWR | direct)
+        for line in lines:
+            os.write(log, line)
+        os.pwrite(other, b"other\n", find_end(other))
+        os.close(other)
+        os.close(log)
+        wrong += [name] if lines_of(b / name) != [*lines, b"other\n"] else []
+    return not wrong, f"lines were overwritten after: {wrong}"
+
+
+@case("C2564")
+def buffered_lines_do_not_undo_a_later_time(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    log = os.open(a / "log", AS_SLURM_DOES)
+    for line in numbered("job", 6):
+        os.write(log, line)
+    os.utime(b / "log", (1000, 1000))
+    os.close(log)
+    mtime = (b / "log").stat().st_mtime
+    return mtime == 1000, f"the mtime is {mtime}"
 
 
 @case("A45")

@@ -147,15 +147,20 @@ impl Client {
         self.0.driver.with(|shell, _, _| shell.contents.machine.vouch(file, killed));
     }
 
-    /// For an opening for writing, which has found the file like this. Returns it as it is with any other client's buffered lines.
+    /// If the file is open for writing, returns it as it is with any other client's buffered lines.
     pub(crate) async fn recall_log(&self, caller: &Caller, file: Handle, core: Core) -> crate::Result<Core> {
-        if !(core.is_log() && self.contents(|contents| contents.must_recall_log(file.ino, &core))) {
+        if !self.must_recall_log(file.ino, &core) {
             return Ok(core);
         }
-        match self.read(caller, Read::RecallLog { file }).await? {
-            Value::Core(core) => Ok(core),
-            _ => Err(Errno::Io.into()),
-        }
+        let Value::Core(core) = Box::pin(self.read(caller, Read::RecallLog { file })).await? else {
+            return Err(Errno::Io.into());
+        };
+        self.0.driver.read(|shell, _| shell.contents.machine.note_log_recalled(file.ino, &core));
+        Ok(core)
+    }
+
+    pub(crate) fn must_recall_log(&self, file: Ino, core: &Core) -> bool {
+        core.is_log() && self.contents(|contents| contents.must_recall_log(file, core))
     }
 
     pub(crate) fn prefetch(&self, opening: OpeningId, range: std::ops::Range<u64>) {

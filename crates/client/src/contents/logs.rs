@@ -49,6 +49,8 @@ pub struct Log {
     recalled_at: Option<u64>,
     /// Another client has changed the file since its last lease.
     is_overtaken: bool,
+    /// No other client has lines for this version. A new lease comes with a new one.
+    is_complete_at: Option<u64>,
 }
 
 impl Default for Logs {
@@ -96,9 +98,20 @@ impl Logs {
 }
 
 impl Contents {
-    /// Whether an opening for writing, which has found the file like this, must first ask [`Read::RecallLog`].
+    /// Whether [`Read::RecallLog`] must be asked before anybody is shown this end of the file. An opening for writing may write
+    /// there, and may be older than the lease.
     pub fn must_recall_log(&self, ino: Ino, core: &Core) -> bool {
-        core.is_log() && !self.logs.is_own_at(ino, core.version)
+        core.is_log()
+            && !self.logs.is_own_at(ino, core.version)
+            && self.files.get(&ino).is_some_and(|file| {
+                file.log.is_complete_at != Some(core.version)
+                    && file.openings.iter().any(|id| !self.openings[id].is_read_only)
+            })
+    }
+
+    /// For the answer to that.
+    pub fn note_log_recalled(&mut self, ino: Ino, core: &Core) {
+        self.files.entry(ino).and_modify(|file| file.log.is_complete_at = Some(core.version));
     }
 
     /// For an owner that can tell whether a process is being killed. It may have been paused, and have yet to hear of that. So
@@ -170,6 +183,7 @@ impl Contents {
     ) {
         let log = &mut self.woken(ino).log;
         let was_alone = log.keeps_to_its_lease(commit);
+        log.is_complete_at = made.map(|(_, attr)| attr.core.version);
         if std::mem::take(&mut log.is_asking) {
             // Every line of an earlier lease has gone before this append.
             log.is_overtaken = false;

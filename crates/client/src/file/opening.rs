@@ -95,7 +95,10 @@ impl File {
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         let began = Instant::now();
-        let bytes = self.read_chunks(offset, length).await?;
+        let mut bytes = self.read_chunks(offset, length).await?;
+        if bytes.len() < length && self.writing.is_some() && Box::pin(self.recall_log()).await {
+            bytes = Box::pin(self.read_chunks(offset, length)).await?;
+        }
         let end = (bytes.len() < length).then(|| offset + bytes.len() as u64);
         if bytes.is_empty() {
             self.chase.lock().end();
@@ -103,6 +106,13 @@ impl File {
             _ = self.client().ask_for_turn(&self.caller, self.handle(), turn).await;
         }
         Ok(bytes)
+    }
+
+    /// For an opening that may write at the end which it has read to. Says whether that may have moved.
+    async fn recall_log(&self) -> bool {
+        let (client, file) = (self.client(), self.handle());
+        let Ok(core) = client.core(&self.caller, file).await else { return false };
+        client.must_recall_log(file.ino, &core) && client.recall_log(&self.caller, file, core).await.is_ok()
     }
 
     async fn read_chunks(&self, offset: u64, length: usize) -> Result<Bytes> {

@@ -344,7 +344,13 @@ impl Coherence {
         {
             return Ok(());
         }
-        let logs: Vec<_> = cause.ends_leases(plan, |file| self.logs.is_leased(file)).collect();
+        let mut logs: Vec<_> = cause.ends_leases(plan, |file| self.logs.is_leased(file)).collect();
+        // They would undo a time that is set after they were written.
+        if let Cause::Change(author, Change::SetAttr { node, set: SetAttr { mtime: Some(_), .. }, .. }) =
+            cause
+        {
+            logs.push((node.ino, Some(author)));
+        }
         logs.into_iter().map(|(file, writer)| self.recall_log(cx, file, writer)).fold(Ok(()), Result::and)
     }
 
