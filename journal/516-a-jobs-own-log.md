@@ -18,7 +18,7 @@ A line that has no place yet, of a job that has gone, can only follow the rerun'
 
 ## The design
 - **The mark** is a value of `Core::rdev`, with the client in `Inode::begun`, so no stored layout changes. Any other client's change of the contents removes it. Buffered lines go as `AppendIfAlone`, which needs it. That alone keeps A45 mended, through lapses, takeovers, moves and evictions.
-- **The lease** only makes others wait, so that with no fault the file ends up as it did before. An opening for writing asks only if the core has the mark. A new connection claims its leases, commits their lines and gives them up. The next append takes a new one.
+- **The lease** only makes others wait, so that with no fault the file ends up as it did before. A client that has the file open for writing asks before it shows the end, if the core has another's mark. A new connection claims its leases, commits their lines and gives them up. The next append takes a new one.
 - **The second append takes it,** with no request of its own. `echo >> log` never has one.
 - **Which files are a client's own** is its own rule: it remembers the version at which it made or emptied a file, and counts on from there. That lasts for 4,096 closed files, so `echo heading > log; tool >> log` is buffered too.
 - **Lines belong to processes.** If `timeout` kills one, its script's lines still land.
@@ -42,3 +42,6 @@ The lease could spare a plain write at the end its look for `RWF_APPEND`. But th
 Its first 400 seeds failed five times, all in the judge. Four had a failed append that waits for its commit, which the simulator had never made. The other had a job leave with ENOSPC, whose held lines were then overtaken. That is as for other writes, which go beneath the rerun's.
 
 A case of [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md) caught a mistake in the first build: the rank worked out the pages to recall from the new kinds' relative offsets, as for a placed write.
+
+## The attack
+Another model attacked it as a user. 2,490 fuzzed files held, and so did snapshots, seals, removals, 30 logs of a paused node, and 12,000 lines through three takeovers and two moves. It found [A2563](bug-A2563-an-older-opening-overwrites-buffered-lines.md) and [C2564](bug-C2564-buffered-lines-undo-a-later-time.md).

@@ -10,4 +10,4 @@ State: mended
 
 **Test.** `an_opening_that_is_older_than_the_lease_finds_the_true_end`, in `cases/logs.py`.
 
-**Why the model missed it.** Its second writer always opens the file and writes in one go.
+**Why the model missed it.** It has no opening that lasts while the lease is taken.
