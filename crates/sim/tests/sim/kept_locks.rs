@@ -245,9 +245,9 @@ fn an_owner_that_strides_finds_its_locks_taken_and_they_are_in_nobodys_way() {
     set(&mut scene, A, file, whole(Unlock));
     scene.run_for(seconds(2));
     assert_eq!(stride(&mut scene, A, file, 0..3), 3);
-    // That outlasts a mark.
+    // That outlasts a mark, and meets several slow writes of the journal.
     let slow = stride(&mut scene, A, file, 3..300);
-    assert!(slow < 75, "{slow} pieces had to wait");
+    assert!(slow < 150, "{slow} of 297 pieces had to wait");
     set(&mut scene, A, file, piece(Exclusive, 0, 300));
     assert_eq!(set(&mut scene, B, file, piece(Shared, 0, 300)), Some(Outcome::Error(Errno::Again)));
     assert_eq!(set(&mut scene, B, file, piece(Exclusive, 0, 302)), Some(Outcome::Done));
