@@ -25,9 +25,9 @@ impl Locks {
 
     pub fn take(&mut self, context: &Context, lock: &FileLock) {
         let key = |first| (context.client, lock.family, lock.owner, first);
-        let replaced: Vec<_> =
-            self.0.extract_if(key(0)..=key(u64::MAX), |_, (held, _)| held.overlaps(lock)).collect();
-        for (_, (held, ends)) in replaced {
+        let own = self.0.range(key(0)..=key(u64::MAX)).map(|(_, &row)| row);
+        for (held, ends) in own.filter(|(held, _)| held.overlaps(lock)).collect::<Vec<_>>() {
+            self.0.remove(&key(held.first));
             self.0.extend(held.left_after(lock).map(|part| (key(part.first), (part, ends))));
         }
         if lock.mode != LockMode::Unlock {

@@ -3,7 +3,7 @@
 //! A stream's pages are evicted together and are never stored to, so a copy and an entry for each would be most of its cost. A run
 //! is split into those only once something happens to a part of it.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use rankfs_fuse::INodeNo;
@@ -18,6 +18,11 @@ pub(super) struct Run {
     serial: u64,
     /// Whole pages.
     bytes: Bytes,
+}
+
+fn take_range<T>(map: &mut BTreeMap<u64, T>, pages: &Range<u64>) -> Vec<(u64, T)> {
+    let keys: Vec<_> = map.range(pages.clone()).map(|(&page, _)| page).collect();
+    keys.iter().filter_map(|page| map.remove_entry(page)).collect()
 }
 
 impl Run {
@@ -106,8 +111,7 @@ impl Originals {
             }
         }
         let Some(file) = self.files.get_mut(&id) else { return };
-        let runs: Vec<_> = file.runs.extract_if(pages.clone(), |_, _| true).collect();
-        let singles: Vec<_> = file.in_memory.extract_if(pages.clone(), |_, _| true).collect();
+        let (runs, singles) = (take_range(&mut file.runs, &pages), take_range(&mut file.in_memory, &pages));
         for (index, bits) in by_window(pages) {
             let Some(window) = file.windows.get_mut(&index) else { continue };
             (window.old, window.spilled) = (window.old & !bits, window.spilled & !bits);
