@@ -63,6 +63,11 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
         first(Effect::Write, 0..first_size, FILLING),
         first(Effect::Truncation, first_size..u64::MAX, 0),
     ];
+    // A node may buffer its appends until the other has opened the log.
+    let shared_at = [0, 1].map(|node| {
+        let others = events.iter().filter(|it| it.node != node && matches!(it.call, Call::Append { .. }));
+        others.map(|it| it.end).min().unwrap_or(Time::MAX)
+    });
     let mut unpublished: HashMap<usize, Vec<usize>> = HashMap::new();
     for (index, (event, &view)) in events.iter().zip(views).enumerate() {
         let waiting = unpublished.entry(event.worker).or_default();
@@ -95,7 +100,11 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
         if !is_published {
             waiting.push(changes.len());
         }
-        let published = if is_published { event.end } else { Time::MAX };
+        let published = match event.call {
+            Call::Append { .. } => event.end.max(shared_at[event.node]),
+            _ if is_published => event.end,
+            _ => Time::MAX,
+        };
         changes.push(Change {
             event: Some(index),
             effect,

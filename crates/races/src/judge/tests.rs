@@ -141,6 +141,17 @@ fn a_truncation_that_was_seen_cannot_strike_again() {
 }
 
 #[test]
+fn an_append_is_seen_at_once_when_its_log_is_shared() {
+    let found = |first: usize, size| {
+        let calls = vec![append(first, 0), append(2, 0), (3, Call::Stat { size })];
+        let last = [(FILLING, SIZE), (value_of(first, 0), 4), (value_of(2, 0), 4)];
+        kinds_of(&history(calls, &last), Promise::default())
+    };
+    assert_eq!(found(0, SIZE + 4), []);
+    assert_eq!(found(1, SIZE + 4), [Kind::TooShort]);
+}
+
+#[test]
 fn appends_are_there_once_whole_and_in_turn() {
     let found = |log: &[(u8, u64)]| {
         kinds_of(
