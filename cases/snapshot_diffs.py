@@ -106,7 +106,9 @@ def add_history(seed):
             seen[name] = survey(past := mount_snapshot(cluster, name))
             if number:
                 bring_up_to_date(cluster, mirror, past, list(seen)[-2:])
-                contents = lambda top: {name: it.get("sha256") for name, it in as_copied(describe(top)).items()}
+                contents = lambda top: {
+                    name: (it.get("sha256"), it["first_name"]) for name, it in as_copied(describe(top)).items()
+                }
                 assert not (wrong := differences(contents(past), contents(mirror))), wrong
         for one, other in itertools.product(seen, repeat=2):
             said = json.loads(run(cluster, "snapshot", "diff", one, other, "--json"))

@@ -33,6 +33,8 @@ pub struct Diff {
     pub changed: Vec<Path>,
     pub removed: Vec<Path>,
     pub renamed: Vec<(Path, Path)>,
+    /// The other names of renamed files. A copier that is not shown those would split their hard links.
+    pub linked: Vec<Path>,
 }
 
 /// Needs an administrator's client.
@@ -111,9 +113,13 @@ fn between(from: &[RankImage], to: &[RankImage], store: &SharedStore) -> Result<
     let (gone, come) = (old.name_with_all_below(all.gone)?, new.name_with_all_below(all.come)?);
     let (mut diff, mut left) = (Diff::default(), BTreeMap::<Ino, Vec<&Path>>::new());
     gone.difference(&come).for_each(|(path, ino)| left.entry(*ino).or_default().push(path));
+    let mut moved = Vec::new();
     for (path, ino) in come.difference(&gone) {
         match left.get_mut(ino).and_then(Vec::pop) {
-            Some(from) => diff.renamed.push((from.clone(), path.clone())),
+            Some(from) => {
+                diff.renamed.push((from.clone(), path.clone()));
+                moved.push(*ino);
+            }
             None => diff.made.push(path.clone()),
         }
     }
@@ -121,7 +127,16 @@ fn between(from: &[RankImage], to: &[RankImage], store: &SharedStore) -> Result<
     diff.removed = left.into_values().flatten().cloned().sorted_unstable().collect();
     diff.changed = new.paths_of(all.changed)?;
     diff.changed.retain(|path| diff.made.binary_search(path).is_err());
-    Ok(diff)
+    let mut moved = new.rows.nodes(moved)?;
+    moved.retain(|_, node| node.inode.core.kind != Kind::Directory && node.counts.links > 1);
+    let listed: FxHashSet<_> =
+        diff.made.iter().chain(&diff.changed).chain(diff.renamed.iter().map(|(_, to)| to)).collect();
+    let linked = new
+        .paths_of(moved.into_iter().collect())?
+        .into_iter()
+        .filter(|path| !listed.contains(path))
+        .collect();
+    Ok(Diff { linked, ..diff })
 }
 
 /// In anything that a copy keeps. That is not the time of access, nor the ctime, which a rename moves.

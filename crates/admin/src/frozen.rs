@@ -13,7 +13,7 @@ use rankfs_database::{
     inspect::{LoadedRange, RankImage, RankRows},
 };
 use rankfs_namespace::rows::{Inode, Key, Place, StoredCounts, Table, decode, is_hidden};
-use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId};
+use rankfs_proto::{Counts, Entry, Handle, Ino, Kind, Name, RankId};
 use rankfs_store::SharedStore;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -140,22 +140,6 @@ impl Frozen {
         self.pieces(ranges).par_iter().with_max_len(1).map(|piece| look(&self.load(piece)?)).collect()
     }
 
-    /// What `pick` makes of the live rows, in order.
-    pub fn collect<T: Send>(
-        &self,
-        ranges: impl IntoIterator<Item = Keys>,
-        pick: impl Fn(RankId, Key, &[u8]) -> Result<Option<T>> + Sync,
-    ) -> Result<Vec<T>> {
-        let pieces = self.map(ranges, |rows| {
-            let mut picked = Vec::new();
-            rows.visit(|rank, key, value| {
-                picked.extend(Key::decode(key).and_then(|key| pick(rank, key, value).transpose()));
-            });
-            picked.into_iter().collect::<Result<Vec<T>>>()
-        })?;
-        Ok(pieces.into_iter().flatten().collect())
-    }
-
     /// Those of them that exist.
     pub fn nodes(&self, inos: impl IntoIterator<Item = Ino>) -> Result<BTreeMap<Ino, Node>> {
         let inos = inos.into_iter().sorted_unstable().dedup();
@@ -197,12 +181,22 @@ impl Frozen {
         ranges: impl IntoIterator<Item = Keys>,
         is_wanted: impl Fn(Ino) -> bool + Sync,
     ) -> Result<Vec<Link>> {
-        let found = self.collect(ranges, |rank, key, value| {
-            let Key::Entry(dir, name) = key else { return Ok(None) };
-            let Entry { handle, kind } = decode(value).context(UNREADABLE)?;
-            let link = Link { dir, name, ino: handle.ino, is_directory: kind == Kind::Directory };
-            Ok((is_wanted(link.ino) && !is_hidden(&link.name)).then_some((rank, link)))
+        let pieces = self.map(ranges, |rows| {
+            let (mut found, mut is_sound) = (Vec::new(), true);
+            rows.visit(|rank, key, value| {
+                let Some(Entry { handle: Handle { ino, .. }, kind }) = decode(value) else {
+                    return is_sound = false;
+                };
+                if is_wanted(ino)
+                    && let Some(Key::Entry(dir, name)) = Key::decode(key)
+                    && !is_hidden(&name)
+                {
+                    found.push((rank, Link { dir, name, ino, is_directory: kind == Kind::Directory }));
+                }
+            });
+            is_sound.then_some(found).context(UNREADABLE)
         })?;
+        let found = pieces.into_iter().flatten().collect_vec();
         let dirs = self.nodes(found.iter().map(|(_, link)| link.dir).dedup())?;
         let is_at_home = |rank, link: &Link| dirs.get(&link.dir).is_some_and(|dir| dir.rank == rank);
         Ok(found.into_iter().filter(|(rank, link)| is_at_home(*rank, link)).map(|(_, link)| link).collect())

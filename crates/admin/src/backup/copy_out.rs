@@ -25,7 +25,7 @@ use super::{
         Catalog,
         copy::{Base, Copier, Outcome, Unreadable},
     },
-    folder::Folder,
+    folder::{Backup, Folder},
     in_parallel,
     index::Index,
     lineage,
@@ -39,15 +39,15 @@ const TRUST_SECONDS: u64 = 7 * 24 * 3600;
 /// So few bytes of tables are read again in no time.
 const SMALL_TABLE_BYTES: u64 = 16 << 20;
 
-pub struct CopyOut {
-    pub folder: Folder,
-    pub pools: Pools,
-    pub snapshot: Snapshot,
+pub struct CopyOut<'a> {
+    pub folder: &'a Folder,
+    pub pools: &'a Pools,
+    pub snapshot: &'a Snapshot,
     /// From before the snapshot.
     pub lineage: u64,
     /// The folder's backups, oldest first.
-    pub earlier: Vec<Index>,
-    pub options: Options,
+    pub earlier: &'a [Backup],
+    pub options: &'a Options,
 }
 
 pub struct Draft {
@@ -59,9 +59,13 @@ pub struct Draft {
     pub has_read_all: bool,
 }
 
-impl CopyOut {
+impl CopyOut<'_> {
+    fn earlier(&self) -> impl DoubleEndedIterator<Item = &Index> {
+        self.earlier.iter().map(|backup| &backup.index)
+    }
+
     pub fn run(self) -> Result<Draft> {
-        let CopyOut { folder, pools, snapshot, options, .. } = &self;
+        let CopyOut { folder, pools, snapshot, options, .. } = self;
         let store = silence::open_metadata(pools, Then::Wait)?;
         let (map, ranks) = images(&store, snapshot.id)?;
         let mut index = Index {
@@ -106,17 +110,17 @@ impl CopyOut {
         meter: &Meter,
         rereads: bool,
     ) -> Result<(BTreeSet<String>, bool)> {
-        let CopyOut { folder, snapshot, lineage, options, .. } = self;
-        if let Some(later) = self.earlier.iter().rfind(|it| it.contents.is_some() && it.age() > index.age()) {
+        let CopyOut { folder, snapshot, lineage, options, .. } = *self;
+        if let Some(later) = self.earlier().rfind(|it| it.contents.is_some() && it.age() > index.age()) {
             anyhow::bail!(
                 "{} is of a later restore of this file system than this one: name a new folder",
                 later.snapshot.name
             );
         }
-        let is_unbroken = lineage::present(store) == *lineage;
-        let last = self.earlier.iter().rev().find_map(|index| {
-            let catalog =
-                index.contents.as_ref().filter(|it| is_unbroken && it.lineage == *lineage && it.lost == 0)?;
+        // After a repair beside the snapshot, nobody can say on which side of it that lies.
+        let lineage = if lineage::present(store) == lineage { lineage } else { rand::random() };
+        let last = self.earlier().rev().find_map(|index| {
+            let catalog = index.contents.as_ref().filter(|it| it.lineage == lineage && it.lost == 0)?;
             Some((index, catalog))
         });
         let trusted = last.filter(|(_, catalog)| {
@@ -135,15 +139,14 @@ impl CopyOut {
                 .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))?;
         }
 
-        let (_, data) =
-            silence::watch_both(&self.pools, (store.clone(), self.pools.open_data()?), Then::Wait);
+        let (_, data) = silence::watch_both(self.pools, (store.clone(), self.pools.open_data()?), Then::Wait);
         let base = last.map(|(last, catalog)| Base { ranks: trusted.map_or(&[], |_| &last.ranks), catalog });
         let copied =
             Copier { folder, data: &data, meter, rereads }.copy(&mut index.ranks, base, &options.left_out);
         let Outcome { packs, left_out, lost } = copied?;
         let left_out = (!options.left_out.is_empty()).then(|| left_out.write(folder)).transpose()?;
         index.contents = Some(Catalog {
-            lineage: *lineage,
+            lineage,
             begun_afresh: trusted.map_or(snapshot.time, |(_, catalog)| catalog.begun_afresh),
             lengths,
             packs,
@@ -161,7 +164,7 @@ impl CopyOut {
         meter: &Meter,
         known: impl Fn(&String) -> Option<(u64, u64)> + Sync,
     ) -> Result<BTreeMap<String, u64>> {
-        let present: BTreeMap<_, _> = self.earlier.iter().flat_map(|index| &index.objects).collect();
+        let present: BTreeMap<_, _> = self.earlier().flat_map(|index| &index.objects).collect();
         let keys: BTreeSet<_> = index.ranks.iter().flat_map(RankImage::keys).collect();
         let names = index.ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
         let copy = |name: &String| {

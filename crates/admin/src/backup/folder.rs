@@ -31,14 +31,12 @@ const MARK: &str = "several-backups";
 const OBJECT_PREFIX: &str = "rank.";
 
 /// One of those in a folder.
-#[derive(Clone)]
 pub struct Backup {
     file: String,
     pub index: Index,
 }
 
 /// While it is open, no other process changes it.
-#[derive(Clone)]
 pub struct Folder {
     pub medium: Arc<dyn Medium>,
 }

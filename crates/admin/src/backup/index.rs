@@ -21,7 +21,7 @@ const MAGIC: &[u8] = b"rankfs backup 5\n";
 const MAGIC_4: &[u8] = b"rankfs backup 4\n";
 const MAGIC_3: &[u8] = b"rankfs backup 3\n";
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Index<Map = RankMap, Keep = Option<NonZeroU16>> {
     pub cluster: String,
     /// Where the backup was made. If the index is found elsewhere, it may be a copy.

@@ -38,7 +38,7 @@ use rankfs_monitor::backup::stored_map;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::snapshot::{BACKUP_PREFIX, Snapshot, SnapshotId, SnapshotRequest, count_like};
 use rankfs_store::Pools;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{runtime::Handle, task::spawn_blocking, time::timeout};
 
 pub use self::{
     claims::without_abandoned_restores,
@@ -103,7 +103,13 @@ pub fn list(path: &Destination) -> Result<Vec<Listed>> {
 }
 
 /// Needs an administrator's client. The folder must be new or empty, or hold earlier backups.
-pub async fn back_up(
+pub async fn back_up(dir: &Path, client: &Client, path: &Destination, options: Options) -> Result<Copied> {
+    let (dir, client, path, runtime) = (dir.to_owned(), client.clone(), path.clone(), Handle::current());
+    // Any step may wait for the folder, and the runtime's thread must go on renewing the session.
+    spawn_blocking(move || runtime.block_on(back_up_blocking(&dir, &client, &path, options))).await?
+}
+
+async fn back_up_blocking(
     dir: &Path,
     client: &Client,
     path: &Destination,
@@ -134,32 +140,31 @@ pub async fn back_up(
     if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
         noted?;
     }
-    let (earlier_map, pools) = (client.map(), config.pools());
-    let find_lineage = move || pools.with_reserve().open_metadata().map(|store| lineage::present(&store));
-    let lineage = if options.metadata_only { 0 } else { spawn_blocking(find_lineage).await?? };
+    let (earlier_map, pools) = (client.map(), config.pools().with_reserve());
+    let lineage = if options.metadata_only { 0 } else { lineage::present(&pools.open_metadata()?) };
     let snapshot = snapshots::create(client, &name).await?;
-    // Off the runtime's thread, which must go on renewing the session.
-    let copy = |backups: &[Backup]| {
-        let (folder, pools, snapshot) = (folder.clone(), config.pools(), snapshot.clone());
-        let earlier = backups.iter().map(|backup| backup.index.clone()).collect();
-        let copy_out = CopyOut { folder, pools, snapshot, lineage, earlier, options: options.clone() };
-        spawn_blocking(move || with_threads(|| copy_out.run()))
+    let copy = |earlier: &[Backup]| {
+        let copy_out = CopyOut {
+            folder: &folder,
+            pools: &pools,
+            snapshot: &snapshot,
+            lineage,
+            earlier,
+            options: &options,
+        };
+        with_threads(|| copy_out.run())
     };
-    let free = async |backups: &[Backup]| {
-        let (folder, backups) = (folder.clone(), backups.to_vec());
-        spawn_blocking(move || with_threads(|| sweep(&folder, &backups))).await?
-    };
-    let mut copied = copy(&backups).await?;
+    let free = |backups: &[Backup]| with_threads(|| sweep(&folder, backups));
+    let mut copied = copy(&backups);
     // A lower number must help on a disk that has no room for one more.
     if has_surplus && copied.as_ref().is_err_and(is_for_want_of_room) {
-        let (pools, id) = (config.pools(), snapshot.id);
         copied = async {
-            spawn_blocking(move || verify_in_the_store(&pools, id)).await??;
+            verify_in_the_store(&pools, snapshot.id)?;
             spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
             folder.keep_only(&backups)?;
-            free(&backups).await?;
+            free(&backups)?;
             folder.note_begun(&name)?;
-            copy(&backups).await?
+            copy(&backups)
         }
         .await;
     }
@@ -169,7 +174,7 @@ pub async fn back_up(
             // A backup that has filled the disk must not leave it full. A first one may have taken weeks, and spoils no other.
             _ = folder.keep_only(&backups);
             if is_for_want_of_room(&error) && !backups.is_empty() {
-                _ = free(&backups).await;
+                _ = free(&backups);
             }
             _ = remove_unfinished(client, &folder, &backups).await;
             // The folder may have had no room to note this one, or may be gone.
@@ -188,16 +193,15 @@ pub async fn back_up(
     folder.forget_begun()?;
     if let Some(first) = lost.first() {
         bail!(
-            "files need objects that the data pool has lost, {} in all, such as {first}: run `rankfs repair --backup {path}`. {name} has all \
-             the rest, and no older backup was given up",
+            "files need objects that the data pool has lost, {} in all, such as {first}: run `rankfs repair \
+             --backup {path}`. {name} has all the rest, and no older backup was given up",
             lost.len()
         );
     }
     folder.forget_damage()?;
     spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
-    let pools = config.pools().with_reserve();
     let noted = async {
-        let (places, data) = (pools.places(), spawn_blocking(move || pools.open_data()).await??);
+        let (places, data) = (pools.places(), pools.open_data()?);
         anyhow::Ok(timeout(DATA_POOL_PATIENCE, home::make(&data, &places)).await??)
     };
     if let Err(error) = noted.await {
@@ -206,9 +210,7 @@ pub async fn back_up(
         );
     }
     let latest = &backups[backups.len() - 1].index;
-    if let Err(error) =
-        orphans::free(client, config.pools().with_reserve(), folder.as_store(), latest, earlier_map).await
-    {
+    if let Err(error) = orphans::free(client, pools, folder.as_store(), latest, earlier_map).await {
         eprintln!(
             "rankfs: what a repair may have left in the data pool stays until the next backup: {error:#}"
         );
@@ -216,7 +218,7 @@ pub async fn back_up(
     let bytes = folder.keep_only(&backups)?;
     // That reads every table and lists every block, so a large folder does it only once a week, or to keep fewer.
     let sweeps = !options.metadata_only && (has_read_all || keep != kept_so_far);
-    if sweeps && let Err(error) = free(&backups).await {
+    if sweeps && let Err(error) = free(&backups) {
         _ = folder.note_damage();
         eprintln!("rankfs: {name} is whole, but no room was freed: run `rankfs backup --verify`: {error:#}");
     }

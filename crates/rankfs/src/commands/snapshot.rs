@@ -128,19 +128,27 @@ async fn schedule(client: &Client, every: Option<u64>, keep: Option<u16>, format
     Ok(())
 }
 
-fn show_diff(Diff { made, changed, removed, renamed }: Diff, print0: bool, format: &Format) -> Result<()> {
+fn show_diff(
+    Diff { made, changed, removed, renamed, linked }: Diff,
+    print0: bool,
+    format: &Format,
+) -> Result<()> {
     if format.json {
-        let [made, changed, removed] =
-            [&made, &changed, &removed].map(|it| Vec::from_iter(it.iter().map(|it| printable(it))));
+        let [made, changed, removed, linked] =
+            [&made, &changed, &removed, &linked].map(|it| Vec::from_iter(it.iter().map(|it| printable(it))));
         let renamed =
             renamed.iter().map(|(from, to)| json!({ "from": printable(from), "to": printable(to) }));
         return say(
-            json!({ "made": made, "changed": changed, "removed": removed, "renamed": Vec::from_iter(renamed) }),
+            json!({ "made": made, "changed": changed, "removed": removed, "renamed": Vec::from_iter(renamed), "linked": linked }),
         );
     }
     // For `/`, rsync would copy all that is in the root.
-    let paths =
-        made.iter().chain(&changed).chain(renamed.iter().map(|(_, to)| to)).filter(|path| *path != b"/");
+    let paths = made
+        .iter()
+        .chain(&changed)
+        .chain(&linked)
+        .chain(renamed.iter().map(|(_, to)| to))
+        .filter(|path| *path != b"/");
     let mut text = Vec::new();
     for path in BTreeSet::from_iter(paths) {
         let is_one_line = !path.contains(&b'\n') && !path.contains(&b'\r');

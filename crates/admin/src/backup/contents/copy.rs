@@ -127,7 +127,7 @@ impl Copier<'_> {
     /// Returns its name and its hash, unless the pool has lost it.
     fn copy_pack(&self, pack: &str, length: u64) -> Result<Option<(String, u64)>> {
         self.meter.await_turn(length);
-        let Some(bytes) = load(self.data, pack)?.filter(|it| !it.is_empty()) else { return Ok(None) };
+        let Some(bytes) = load(self.data, pack, length)?.filter(|it| !it.is_empty()) else { return Ok(None) };
         let hash = xxh3_64(&bytes);
         let is_there = self.has_pack(pack, hash, bytes.len() as u64);
         if !is_there {
@@ -164,8 +164,10 @@ impl Copier<'_> {
                     && (!self.rereads || self.folder.read(&name).is_ok_and(|it| is_sound(block, used, &it)));
                 if !is_there {
                     self.meter.await_turn(length);
-                    match load(self.data, &block.name.object())?.filter(|it| is_sound(block, used, it)) {
-                        Some(bytes) => self.folder.write(&name, bytes.slice(..length as usize))?,
+                    match load(self.data, &block.name.object(), length)?
+                        .filter(|it| is_sound(block, used, it))
+                    {
+                        Some(bytes) => self.folder.write(&name, bytes)?,
                         None => return Ok(Some((*file, block.name))),
                     }
                 }

@@ -94,12 +94,13 @@ impl Blocks {
     }
 }
 
-/// None if the pool has answered that it lacks the object, or cannot read it.
-fn load(pool: &SharedStore, object: &str) -> Result<Option<Bytes>> {
+/// None if the pool has answered that it lacks the object, or cannot read it. With the length, the buffer needs no shrinking,
+/// which would copy it.
+fn load(pool: &SharedStore, object: &str, length: u64) -> Result<Option<Bytes>> {
     let mut tries = 1;
     loop {
-        match block_on(pool.load(object)) {
-            Ok((bytes, _)) => return Ok(Some(bytes)),
+        match block_on(pool.read(object, 0, length as usize)) {
+            Ok(bytes) => return Ok(Some(bytes)),
             Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(None),
             Err(StoreError::Unknown(_)) if tries < TRIES => std::thread::sleep(BETWEEN_TRIES),
             Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot read {object}"))),

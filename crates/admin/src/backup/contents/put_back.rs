@@ -29,8 +29,9 @@ pub fn put_back(
     data: &SharedStore,
 ) -> Result<BTreeSet<String>> {
     let (rows, meter) = (Frozen::open(ranks, &folder.as_store())?, Meter::new("contents", None));
-    let mend = |object: String, file: String, is_whole: &dyn Fn(&Bytes) -> bool| {
-        let present = load(data, &object)?;
+    let mend = |object: String, length: u64, file: String, is_whole: &dyn Fn(&Bytes) -> bool| {
+        meter.advance(length, true);
+        let present = load(data, &object, length)?;
         if present.as_ref().is_some_and(is_whole) {
             return Ok(None);
         }
@@ -55,16 +56,16 @@ pub fn put_back(
     let lost = packs.into_par_iter().with_max_len(1).map(|(pack, length)| {
         let Some(&hash) = catalog.packs.get(&pack) else { return Ok(None) };
         // In a backup that has lost something, a pack may have been damaged before it was copied.
-        if catalog.lost > 0 && load(data, &pack)?.is_some() {
+        if catalog.lost > 0 && load(data, &pack, 1)?.is_some() {
             return Ok(None);
         }
-        meter.advance(length.into(), true);
-        mend(pack.clone(), pack_file(&pack, hash), &|bytes| xxh3_64(bytes) == hash)
+        mend(pack.clone(), length.into(), pack_file(&pack, hash), &|bytes| xxh3_64(bytes) == hash)
     });
     let mut lost: BTreeSet<_> = lost.filter_map(Result::transpose).collect::<Result<_>>()?;
     lost.extend(each_needed(&rows, left_out, |block, used| {
-        meter.advance(stored_bytes(block.size), true);
-        mend(block.name.object(), block_file(block), &|bytes| is_sound(block, used, bytes))
+        mend(block.name.object(), stored_bytes(block.size), block_file(block), &|bytes| {
+            is_sound(block, used, bytes)
+        })
     })?);
     Ok(lost)
 }

@@ -2,10 +2,7 @@
 //!
 //! The proof is read afresh from the folder's own tables each time, and is complete before the first deletion.
 
-use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use rankfs_namespace::rows::Table;
@@ -19,8 +16,8 @@ use crate::{
     frozen::{Frozen, own_tables, whole},
 };
 
-/// `backups` are all that the folder has. Returns how many bytes it has freed.
-pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<u64> {
+/// `backups` are all that the folder has.
+pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<()> {
     let (mut blocks, mut others, mut last) = (Named::default(), BTreeSet::new(), None);
     for Backup { index, .. } in backups {
         let Some(catalog) = &index.contents else { continue };
@@ -39,16 +36,12 @@ pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<u64> {
         blocks = named.into_iter().fold(blocks, Named::join);
     }
     folder.ensure_it_has_only(backups)?;
-    let freed = AtomicU64::new(0);
-    let is_unneeded = |file: &str, length| {
-        let is_ours = |kind| file[CONTENTS.len()..].starts_with(kind);
-        let is_unneeded = match block_in(file) {
+    let is_unneeded = |file: &str| {
+        let is_in = |kind| file[CONTENTS.len()..].starts_with(kind);
+        match block_in(file) {
             Some(block) => !blocks.has(block) || file.ends_with(".part"),
-            None => (is_ours("/packs/rank.") || is_ours("/left-out/")) && !others.contains(file),
-        };
-        freed.fetch_add(length * u64::from(is_unneeded), Relaxed);
-        is_unneeded
+            None => (is_in("/packs/rank.") || is_in("/left-out/")) && !others.contains(file),
+        }
     };
-    folder.medium.remove_below(CONTENTS, &is_unneeded)?;
-    Ok(freed.into_inner())
+    Ok(folder.medium.remove_below(CONTENTS, &is_unneeded)?)
 }

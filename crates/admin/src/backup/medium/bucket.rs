@@ -128,12 +128,12 @@ impl Bucket {
         if answer.status() == StatusCode::NOT_FOUND { Ok(()) } else { succeeded(answer).map(drop) }
     }
 
-    /// Visits the keys and their lengths, a page at a time. Unless it goes `deep`, it has each folder in place of what is in that.
+    /// Visits the keys, a page at a time. Unless it goes `deep`, it has each folder in place of what is in that.
     pub fn list(
         &self,
         prefix: &str,
         deep: bool,
-        mut visit: impl FnMut(Vec<(String, u64)>) -> io::Result<()>,
+        mut visit: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut listing = self.bucket.list_objects_v2(Some(&self.credentials));
         listing.with_prefix(prefix);
@@ -146,8 +146,8 @@ impl Bucket {
             let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&text));
             let page =
                 page.map_err(|why| io::Error::other(format!("the server's listing makes no sense: {why}")))?;
-            let folders = page.common_prefixes.into_iter().map(|it| (it.prefix, 0));
-            visit(page.contents.into_iter().map(|it| (it.key, it.size)).chain(folders).collect())?;
+            let folders = page.common_prefixes.into_iter().map(|it| it.prefix);
+            visit(page.contents.into_iter().map(|it| it.key).chain(folders).collect())?;
             let Some(token) = page.next_continuation_token.filter(|it| !it.is_empty()) else { return Ok(()) };
             listing.with_continuation_token(token);
         }

@@ -131,17 +131,16 @@ impl Medium for Disk {
         fs::read_dir(self.place(""))?.map(|it| Ok(it?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str, u64) -> bool + Sync)) -> io::Result<()> {
+    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str) -> bool + Sync)) -> io::Result<()> {
         let entries: Vec<_> = match fs::read_dir(self.place(folder)) {
             Err(error) if error.kind() == NotFound => return Ok(()),
             listed => listed?.collect::<io::Result<_>>()?,
         };
         entries.par_iter().try_for_each(|entry| {
-            let (name, found) =
-                (format!("{folder}/{}", entry.file_name().to_string_lossy()), entry.metadata()?);
-            match found.is_dir() {
+            let name = format!("{folder}/{}", entry.file_name().to_string_lossy());
+            match entry.file_type()?.is_dir() {
                 true => self.remove_below(&name, choose),
-                false if choose(&name, found.len()) => fs::remove_file(entry.path()),
+                false if choose(&name) => fs::remove_file(entry.path()),
                 false => Ok(()),
             }
         })?;

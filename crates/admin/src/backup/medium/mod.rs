@@ -116,8 +116,8 @@ pub trait Medium: Send + Sync {
     /// The files and folders at its top.
     fn names(&self) -> io::Result<Vec<String>>;
 
-    /// Shows `choose` the full name and the length of every file below a folder, and deletes those for which that is true.
-    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str, u64) -> bool + Sync)) -> io::Result<()>;
+    /// Shows `choose` the full name of every file below a folder, and deletes those for which that is true.
+    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str) -> bool + Sync)) -> io::Result<()>;
 
     /// Makes all changes so far durable. It fails if this process no longer has the medium to itself.
     fn sync(&self) -> io::Result<()>;

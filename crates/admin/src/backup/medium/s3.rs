@@ -157,24 +157,22 @@ impl Medium for S3 {
     fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         self.bucket.list(&self.prefix, false, |page| {
-            let inside = page.iter().filter_map(|(key, _)| key.strip_prefix(&self.prefix));
+            let inside = page.iter().filter_map(|key| key.strip_prefix(&self.prefix));
             names.extend(inside.filter(|it| !it.is_empty()).map(|it| it.trim_end_matches('/').to_owned()));
             Ok(())
         })?;
         Ok(names)
     }
 
-    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str, u64) -> bool + Sync)) -> io::Result<()> {
+    fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str) -> bool + Sync)) -> io::Result<()> {
         self.bucket.list(&self.key(&format!("{folder}/")), true, |page| {
-            let is_chosen = |(key, length): &&(String, u64)| {
-                key.strip_prefix(&self.prefix).is_some_and(|it| choose(it, *length))
-            };
-            let chosen = Vec::from_iter(page.iter().filter(is_chosen));
+            let chosen =
+                Vec::from_iter(page.iter().filter(|key| key.strip_prefix(&self.prefix).is_some_and(choose)));
             // Somebody may have taken the lock away, in the belief that this process was dead.
             if !chosen.is_empty() {
                 self.sync()?;
             }
-            chosen.par_iter().try_for_each(|(key, _)| self.bucket.delete(key))
+            chosen.par_iter().try_for_each(|key| self.bucket.delete(key))
         })
     }
 
