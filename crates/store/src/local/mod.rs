@@ -25,7 +25,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
-use self::{folder::Folder, object::Tail};
+use self::{
+    folder::Folder,
+    object::{Swapped, Tail},
+};
 use crate::{
     Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, locks::Mutex, on_threads_of,
     sleep,
@@ -54,6 +57,7 @@ struct Shared {
     reserve: Reserve,
     /// An append takes its tail out of here, so two at once never write the same file.
     tails: Mutex<HashMap<String, Tail>>,
+    swapped: Mutex<HashMap<String, Swapped>>,
 }
 
 impl LocalStore {
@@ -69,7 +73,7 @@ impl LocalStore {
         })?;
         // By their first use, the process may be at its limit on threads.
         _ = (WORKERS.get(), DELETERS.get());
-        Ok(Self(Arc::new(Shared { folder, reserve, tails: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { folder, reserve, tails: Mutex::default(), swapped: Mutex::default() })))
     }
 
     fn run<T: Send + 'static>(
@@ -133,6 +137,18 @@ impl Shared {
         tails.insert(name.to_owned(), tail);
         Ok(())
     }
+
+    fn swap(&self, name: &str, expected: Guard, data: &[u8]) -> Result<(), StoreError> {
+        self.ensure_room(data.len())?;
+        let last = self.swapped.lock().remove(name);
+        let outcome = self.folder.object(name)?.swap(expected, data, last)?;
+        let mut swapped = self.swapped.lock();
+        if swapped.len() >= MAX_TAILS {
+            swapped.clear();
+        }
+        swapped.insert(name.to_owned(), outcome);
+        Ok(())
+    }
 }
 
 impl Store for LocalStore {
@@ -167,10 +183,9 @@ impl Store for LocalStore {
 
     fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
         self.run(name, move |shared, name| {
-            let swapped = shared
-                .ensure_room(data.len())
-                .and_then(|()| shared.folder.object(name)?.swap(expected, &data));
-            swapped.or_else(|error| shared.folder.ensure_writable().and(Err(error)))
+            shared
+                .swap(name, expected, &data)
+                .or_else(|error| shared.folder.ensure_writable().and(Err(error)))
         })
     }
 

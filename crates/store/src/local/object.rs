@@ -35,6 +35,12 @@ pub struct Tail {
     extent: Extent,
 }
 
+/// How a swap has left its object.
+pub struct Swapped {
+    object_id: u64,
+    head: Head,
+}
+
 impl Object {
     pub fn open(path: PathBuf, drafts: &Path) -> Result<Self, StoreError> {
         let original = found(Extent::open(&path))?.ok_or(StoreError::Missing)?;
@@ -82,12 +88,19 @@ impl Object {
 
     pub fn append(self, expected: Guard, data: &[u8]) -> Result<Tail, StoreError> {
         let end = expected.position + data.len() as u64;
-        let (head, extent) = self.add_extent(expected, end, expected.position, data)?;
+        let (head, extent) =
+            self.add_extent(self.expect_for_change(expected)?, end, expected.position, data)?;
         Ok(Tail { object: self, head, extent })
     }
 
-    pub fn swap(&self, expected: Guard, data: &[u8]) -> Result<(), StoreError> {
-        let (head, _) = self.add_extent(expected, expected.position + 1, 0, data)?;
+    /// If the last change was this process's swap too, it need not find the head and sync it. The rename still checks it.
+    pub fn swap(&self, expected: Guard, data: &[u8], last: Option<Swapped>) -> Result<Swapped, StoreError> {
+        let object_id = self.original.header.object_id;
+        let from = match last.filter(|last| (last.object_id, last.head.guard) == (object_id, expected)) {
+            Some(last) => last.head,
+            None => self.expect_for_change(expected)?,
+        };
+        let (head, _) = self.add_extent(from, expected.position + 1, 0, data)?;
         // Besides the extent that we replaced, this sweeps up after writers that crashed.
         for name in self.files().unwrap_or_default() {
             if ExtentId::parse(&name).is_some_and(|id| id != head.extent && id.position <= expected.position)
@@ -95,7 +108,7 @@ impl Object {
                 let _ = fs::remove_file(self.changes.join(name));
             }
         }
-        Ok(())
+        Ok(Swapped { object_id, head })
     }
 
     pub fn seal(&self, epoch: u64) -> Result<(), StoreError> {
@@ -125,19 +138,23 @@ impl Object {
         }
     }
 
+    fn expect_for_change(&self, expected: Guard) -> Result<Head, StoreError> {
+        let head = self.expect(expected)?;
+        self.prepare_changes()?;
+        Ok(head)
+    }
+
     /// Commits a new extent with `data` at `start`, and moves the guard to `position`.
     fn add_extent(
         &self,
-        expected: Guard,
+        from: Head,
         position: u64,
         start: u64,
         data: &[u8],
     ) -> Result<(Head, Extent), StoreError> {
-        let from = self.expect(expected)?;
-        self.prepare_changes()?;
-        let id = ExtentId::fresh(expected.position);
+        let id = ExtentId::fresh(from.guard.position);
         let to =
-            Head { guard: Guard { position, ..expected }, length: start + data.len() as u64, extent: id };
+            Head { guard: Guard { position, ..from.guard }, length: start + data.len() as u64, extent: id };
         let path = self.changes.join(id.file_name());
         let written =
             Extent::create(&path, Header { start, previous: from.extent, ..self.original.header }, data)
