@@ -10,7 +10,7 @@
 //!
 //! A read that was stale only makes the seal find something newer. `models/src/last_renewal.rs` checks all this.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankfs_proto::{Epoch, Instant, mark, probe::Breach, time::outwait};
 use rankfs_store::Guard;
@@ -19,6 +19,11 @@ use crate::fences::Guards;
 
 /// Fences change only while appends are late, so an old sight of them is nearly always as good as a new one.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// But a holder that dies may have written them since. So once the journal has stood still for a time in this range, they are
+/// read this often, and a takeover finds them as they were last seen.
+const SUSPICIOUS_SILENCE: Range<Duration> = Duration::from_millis(300)..Duration::from_secs(5);
+const LOOK_CLOSELY_EVERY: Duration = Duration::from_millis(200);
 
 /// A frame's writer, and the time on that one's clock.
 type Stamp = (Epoch, Instant);
@@ -36,8 +41,8 @@ struct LastFrame {
 pub struct Quiet {
     journal: Option<LastFrame>,
     fences: Option<(Guards, Instant)>,
-    /// Never, while a look is under way.
-    next_look: Instant,
+    looked_at: Option<Instant>,
+    is_looking: bool,
 }
 
 impl Quiet {
@@ -55,15 +60,16 @@ impl Quiet {
 
     /// Says whether to read the fences' guards now.
     pub fn start_look(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.next_look;
-        if is_due {
-            self.next_look = Instant::NEVER;
-        }
+        let is_suspicious =
+            self.journal.is_some_and(|last| SUSPICIOUS_SILENCE.contains(&(now - last.seen_at)));
+        let pause = if is_suspicious { LOOK_CLOSELY_EVERY } else { LOOK_EVERY };
+        let is_due = !self.is_looking && self.looked_at.is_none_or(|at| now >= at + pause);
+        self.is_looking |= is_due;
         is_due
     }
 
     pub fn see_fences(&mut self, now: Instant, guards: Option<Guards>) {
-        self.next_look = now + LOOK_EVERY;
+        (self.looked_at, self.is_looking) = (Some(now), false);
         let Some(guards) = guards else { return };
         self.fences = self.fences.take().filter(|(seen, _)| *seen == guards).or(Some((guards, now)));
     }
