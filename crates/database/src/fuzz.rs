@@ -18,7 +18,7 @@ pub fn journal<L: Ledger>(input: &[u8]) {
     for bytes in [input, &framed, &[input, &framed].concat()] {
         let (object, position) = (PLACE.object, bytes.len() as u64);
         let Ok(frames) = (Span { object, offset: 0, bytes, position }).frames() else { continue };
-        let Ok(stretch) = stretch::digest::<L::Edit>(object, frames, position, 64) else { continue };
+        let Ok(stretch) = stretch::digest::<L>(object, frames, position, 64) else { continue };
         stretch.rows.iter().for_each(|run| assert!(run.rows_from(&[]).is_sorted_by_key(|row| row.key)));
     }
 }

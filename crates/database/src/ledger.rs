@@ -16,9 +16,30 @@ pub trait Ledger: Clone + Default + Send + Sync + Serialize + DeserializeOwned +
 
     fn apply(&mut self, edit: Self::Edit);
 
+    fn gatherer() -> impl Gather<Self::Edit> {
+        Vec::new()
+    }
+
     /// Whether a snapshot may need a retired rank. It is asked if that rank's manifest is too damaged to say.
     fn may_have_a_part(&self, _: SnapshotId, _: RankId) -> bool {
         true
+    }
+}
+
+/// Takes the edits of one stretch of a replay, in order, and gives back any that come to the same.
+pub trait Gather<E> {
+    fn push(&mut self, edit: E);
+
+    fn finish(self) -> Vec<E>;
+}
+
+impl<E> Gather<E> for Vec<E> {
+    fn push(&mut self, edit: E) {
+        Vec::push(self, edit);
+    }
+
+    fn finish(self) -> Vec<E> {
+        self
     }
 }
 

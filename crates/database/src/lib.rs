@@ -42,7 +42,7 @@ pub use failure::{Failure, Halt};
 pub use follower::Follower;
 pub use format::envelope::{READABLE as READABLE_FORMATS, VERSION as FORMAT_VERSION};
 pub use journal::frame::Label as FrameLabel;
-pub use ledger::Ledger;
+pub use ledger::{Gather, Ledger};
 pub use pack::{Packing, Pointer as PackPointer};
 pub use tuning::Tuning;
 pub use waits::{Cold, Miss};

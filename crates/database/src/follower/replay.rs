@@ -26,7 +26,7 @@ pub struct Replay<L: Ledger> {
     pub chain: Chain<L::Edit>,
     stored: StoredLedger,
     ledger: Whereabouts<L>,
-    edits: Vec<Vec<Vec<L::Edit>>>,
+    edits: Vec<Vec<L::Edit>>,
 }
 
 enum Whereabouts<L> {
@@ -59,7 +59,7 @@ impl<L: Ledger> Replay<L> {
             Whereabouts::Here(mut ledger) if !self.edits.is_empty() => {
                 let edits = std::mem::take(&mut self.edits);
                 let apply = async move {
-                    edits.into_iter().flatten().flatten().for_each(|edit| ledger.apply(edit));
+                    edits.into_iter().flatten().for_each(|edit| ledger.apply(edit));
                     Ok(ledger)
                 };
                 jobs.run(Job { is_pressing, ..Job::heavy(apply) }, Finished::Ledger);
@@ -67,7 +67,7 @@ impl<L: Ledger> Replay<L> {
             unchanged => self.ledger = unchanged,
         }
         while self.edits.len() < MAX_WAITING_STRETCHES
-            && let Some((ticket, job)) = self.chain.next_read(now, seal, objects, tuning)
+            && let Some((ticket, job)) = self.chain.next_read::<L>(now, seal, objects, tuning)
         {
             jobs.run(Job { is_pressing, ..job }, move |result| Finished::Stretch(ticket, result));
         }

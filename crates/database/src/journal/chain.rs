@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{Epoch, Instant, machine::Job, mark};
-use serde::de::DeserializeOwned;
 
 use super::{
     Position,
@@ -12,7 +11,7 @@ use super::{
     stretch::{self, Request, Stretch},
 };
 use crate::{
-    Tuning,
+    Ledger, Tuning,
     failure::{Failure, Fallible, Flaw},
     objects::{Id, Object, Objects},
 };
@@ -61,7 +60,7 @@ struct Read<N> {
 
 pub type ReadJob<N> = (Ticket, Job<Fallible<Stretch<N>>>);
 
-impl<N: DeserializeOwned + Send + 'static> Chain<N> {
+impl<N: Send + 'static> Chain<N> {
     pub fn new(at: Position) -> Chain<N> {
         let (segments, reads, rest_until) = (vec![at.segment], VecDeque::new(), Instant(0));
         Chain {
@@ -115,7 +114,7 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         self.reads.clear();
     }
 
-    pub fn next_read(
+    pub fn next_read<L: Ledger<Edit = N>>(
         &mut self,
         now: Instant,
         seal: Option<Epoch>,
@@ -134,7 +133,7 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         self.reads.push_back(Read { ticket, request, guessed: guess.is_some(), result: None });
-        Some((ticket, Job::heavy(stretch::read(objects.clone(), request))))
+        Some((ticket, Job::heavy(stretch::read::<L>(objects.clone(), request))))
     }
 
     pub fn deliver(&mut self, ticket: Ticket, result: Fallible<Stretch<N>>) {

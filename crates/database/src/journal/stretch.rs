@@ -1,20 +1,17 @@
 //! The job that reads one segment from some offset to its end, and sorts the rows in it.
 
 use rankfs_proto::{Epoch, Instant, probe::Breach};
-use serde::de::DeserializeOwned;
 
 use super::{
     Tail, ensure_last,
     frame::{Frames, Item, Label, Span},
 };
 use crate::{
-    Seq,
+    Gather, Ledger, Seq,
     failure::{Fallible, Flaw},
     memory::Run,
     objects::{Id, Object, Objects},
 };
-
-const EDITS_PER_BATCH: usize = 128;
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -32,8 +29,7 @@ pub struct Stretch<N> {
     pub sent: Option<Instant>,
     pub records: u64,
     pub rows: Option<Run>,
-    /// In batches, since one vector would be copied each time that it grew, and edits are large.
-    pub edits: Vec<Vec<N>>,
+    pub edits: Vec<N>,
     /// Where the sound frames end, and where the segment does. A tail that is to be cut lies between.
     pub end: u64,
     pub position: u64,
@@ -41,7 +37,7 @@ pub struct Stretch<N> {
     pub cuts_earlier: bool,
 }
 
-pub async fn read<N: DeserializeOwned>(objects: Objects, request: Request) -> Fallible<Stretch<N>> {
+pub async fn read<L: Ledger>(objects: Objects, request: Request) -> Fallible<Stretch<L::Edit>> {
     let (object, offset) = (Object::Segment(request.segment), request.offset);
     if let Some(epoch) = request.seal.filter(|_| !Breach::NoFence.planted()) {
         objects.seal(object, epoch).await?;
@@ -53,7 +49,7 @@ pub async fn read<N: DeserializeOwned>(objects: Objects, request: Request) -> Fa
     if request.seal.is_some() || frames.rot.is_some() {
         check_tail(&objects, request.segment, &frames, position).await?;
     }
-    digest(&name, frames, position, request.block_bytes)
+    digest::<L>(&name, frames, position, request.block_bytes)
 }
 
 /// The bytes from `offset` on, and the segment's position.
@@ -81,16 +77,16 @@ pub async fn check_tail(objects: &Objects, segment: Id, frames: &Frames<'_>, pos
     }
 }
 
-pub fn digest<N: DeserializeOwned>(
+pub fn digest<L: Ledger>(
     name: &str,
     frames: Frames,
     position: u64,
     block_bytes: usize,
-) -> Fallible<Stretch<N>> {
+) -> Fallible<Stretch<L::Edit>> {
     let Frames { sound, end, rot, cuts_earlier } = frames;
     let labels = sound.first().zip(sound.last()).map(|(first, last)| (first.label, last.label));
     let first: Seq = labels.map_or(0, |(first, _)| first.after);
-    let (mut rows, mut edits, mut records) = (Vec::new(), Vec::<Vec<N>>::new(), 0);
+    let (mut rows, mut edits, mut records) = (Vec::new(), L::gatherer(), 0);
     for frame in &sound {
         let in_order = first.checked_add(records) == Some(frame.label.after);
         let outlives_segment = frame.label.next.is_some() && frame.end < position;
@@ -99,17 +95,12 @@ pub fn digest<N: DeserializeOwned>(
         }
         let visited = frame.visit(|item| match item {
             Item::Row(row) => rows.push(row),
-            Item::Edit(edit) => {
-                if edits.last().is_none_or(|batch| batch.len() == EDITS_PER_BATCH) {
-                    edits.push(Vec::with_capacity(EDITS_PER_BATCH));
-                }
-                edits.last_mut().expect("there is a batch with room").push(edit)
-            }
+            Item::Edit(edit) => edits.push(edit),
             Item::EndOfRecord => records += 1,
         });
         visited.map_err(|flaw| flaw.at(name, frame.offset))?;
     }
     let rows = (!rows.is_empty()).then(|| Run::from_history(&rows, block_bytes));
-    let sent = sound.last().and_then(|frame| frame.sent);
+    let (sent, edits) = (sound.last().and_then(|frame| frame.sent), edits.finish());
     Ok(Stretch { labels, sent, records, rows, edits, end, position, has_rot: rot.is_some(), cuts_earlier })
 }

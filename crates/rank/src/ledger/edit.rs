@@ -206,6 +206,10 @@ pub enum Edit {
 impl rankfs_database::Ledger for Ledger {
     type Edit = Edit;
 
+    fn gatherer() -> impl rankfs_database::Gather<Edit> {
+        super::condenser::Condenser::default()
+    }
+
     fn may_have_a_part(&self, id: SnapshotId, rank: RankId) -> bool {
         self.snapshots.may_have_a_part(id, rank)
     }
