@@ -1,6 +1,6 @@
 # E2. A slightly older copy of the last segment is accepted
 
-State: mended
+State: mended. Since [524](524-the-bookmark-beside-the-append.md) the bookmark is written beside the append, with the frame, so the second trip and the empty object that are described here have gone
 
 **How it showed.** The cluster was stopped, and the journal's last segment was replaced by a copy that was a few seconds old. The
 rank served without 100 synced files, and `journal verify` and `check` passed.
