@@ -133,7 +133,11 @@ impl Source<'_> {
         let keys = Bump::new();
         let mut sources: Vec<Box<dyn Iterator<Item = Step>>> =
             Vec::from_iter(self.memtable.map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
-        sources.extend(recent.newest_first().map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _));
+        sources.extend(
+            recent
+                .newest_first_within(from, to)
+                .map(|rows| Box::new(rows.rows_from(from).map(Step::Row)) as _),
+        );
         let (keys, now) = (&keys, tables.tick);
         sources.extend(tables.onwards_from(from).map(|layer| {
             Box::new(layer.iter().flat_map(move |table| table.steps_from(from, now, keys))) as _

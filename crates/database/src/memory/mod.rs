@@ -79,6 +79,15 @@ impl Recent {
         self.parts.iter().rev().map(|part| &part.rows)
     }
 
+    /// Those that may have a row in `from..to`.
+    pub fn newest_first_within(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = &Frozen> + use<'_> {
+        let group = run::group_of(from, to);
+        self.newest_first().filter(move |rows| match (rows, group) {
+            (Frozen::Run(run), Some(group)) => run.may_have_group(group),
+            _ => true,
+        })
+    }
+
     #[inline]
     pub fn get(&self, key: Hashed) -> Option<Row<'_>> {
         self.newest_first().find_map(|rows| match rows {
