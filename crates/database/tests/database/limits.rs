@@ -305,3 +305,18 @@ fn holders_that_each_die_before_their_first_checkpoint_do_not_lengthen_the_journ
     fill(&mut world, holder, 0..10, None);
     world.check_everything(holder);
 }
+
+#[test]
+fn a_scan_within_one_directory_finds_its_rows_among_the_runs_of_a_long_replay() {
+    let mut world = World::new(1, Tuning { hold_checkpoints: true, ..Tuning::tiny() });
+    let holder = world.cold_takeover();
+    world.write(holder, 300);
+    let successor = world.cold_takeover();
+    let start = |table: u8, number: u64| [&[table][..], &number.to_be_bytes()].concat();
+    for (table, number) in (0..3).flat_map(|table| (0..10).map(move |number| (table, number))) {
+        let (from, next) = (start(table, number), start(table, number + 1));
+        for to in [[&from[..], b"2"].concat(), [&next[..], b"2"].concat(), next, start(table, number + 2)] {
+            world.check_scan(successor, &from, &to, usize::MAX);
+        }
+    }
+}

@@ -125,7 +125,7 @@ mod tests {
             credential: String::new(),
         };
         let mut edits = Vec::from_iter((0..3).map(join));
-        let (first, mut next) = (Ledger::default().next_session(), [0; 3]);
+        let (first, mut next) = (Ledger::default().next_session(), [0_u64; 3]);
         for step in 0..600_u64 {
             let lot = xxh3_64(&(seed << 16 | step).to_le_bytes());
             let (index, added) = (lot % 3, (lot >> 8) as i64 % 5);
@@ -133,7 +133,7 @@ mod tests {
             match (lot >> 16) % 8 {
                 _ if step == 400 => edits.push(Edit::End { session, tombstone: true }),
                 0 => {
-                    let except = Vec::from_iter((*next).checked_sub(4).filter(|_| added == 0));
+                    let except = Vec::from_iter(next.checked_sub(4).filter(|_| added == 0));
                     edits.push(Edit::Ack { session, acked: Acked { below: next.saturating_sub(1), except } });
                 }
                 1 => edits.push(Edit::Inodes { added }),
@@ -164,7 +164,9 @@ mod tests {
             for stretch in edits.chunks(300 + 7 * seed as usize) {
                 let mut condenser = Condenser::default();
                 stretch.iter().for_each(|edit| condenser.push(edit.clone()));
-                condenser.finish().into_iter().inspect(|_| applied += 1).for_each(|edit| found.apply(edit));
+                let condensed = condenser.finish();
+                applied += condensed.len();
+                condensed.into_iter().for_each(|edit| found.apply(edit));
             }
             assert_eq!(describe(&found), describe(&expected), "seed {seed}");
             assert!(applied < edits.len() / 3, "{applied} of {}", edits.len());
