@@ -43,5 +43,11 @@ A restore needed only one new step, which gives the data pool what it lacks. All
 `object_store` would have brought `reqwest` and an async client, and by default asks a metadata address for credentials. `rusty-s3` only signs, and `ureq` sends. With `idna_adapter` held at 1.0, which drops ICU, the lock file grew by 30 crates.
 A lease would have let a frozen sweep wake and delete what a later backup relies on. So the lock never expires, and is taken over only by whoever holds the same local `flock`.
 
+## What it costs
+[The guide](../docs/backups.md#speed) has the figures. Both aims were missed as measured.
+
+- **A later backup in a twentieth of the first one's time.** It took a sixth to an eighth. The 10 million files had no contents, so the first took only 4.6 s, and a backup of nothing takes 0.3 s to connect and cut a snapshot. Its processor time was 0.3 s against 8.6. That many files with contents were not tried: at the import's 6,000 a second they would take half an hour to make.
+- **80% of the store's rate.** It reached 46% at first. A guess that `load` read each block twice was wrong. But that gave each read a buffer of 16 MiB and then shrank it, which copied it. Reading the known length cut the processor time for 2 GiB from 4.7 to 3.8 s, and gave 47 to 53%. Ceph, the hashing and the writing all shared three cores, and `rados bench` does neither of the last two.
+
 ## What was wrong at first
 [A2661](bug-A2661-faults-in-the-first-backups-with-contents.md) and [A2662](bug-A2662-a-repair-gives-up-what-a-backup-has.md), which a tester found. It was a model, and had written none of this.
