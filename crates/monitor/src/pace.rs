@@ -115,6 +115,11 @@ impl Gaps {
         self.last_beacon - self.serves_since >= WINDOW
     }
 
+    /// Whether any beacon has lately been late though its process ran.
+    pub fn has_been_late(&self) -> bool {
+        !self.unexplained.is_empty()
+    }
+
     pub fn lags(&self) -> bool {
         self.unexplained.len() >= LAG.0
     }

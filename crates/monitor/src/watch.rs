@@ -349,8 +349,9 @@ impl Watched {
         self.connections > 0 && now - self.heard_at < DOUBT
     }
 
+    /// Sessions are also delayed by a holder that is only busy. Its beacons are punctual, so its silence means what it says.
     fn is_behind_a_full_link(&self) -> bool {
-        self.beacon.as_deref().is_some_and(Beacon::is_behind_a_full_link)
+        self.gaps.has_been_late() && self.beacon.as_deref().is_some_and(Beacon::is_behind_a_full_link)
     }
 
     fn note_gap(&mut self, clock: Duration, stood_still: Duration) {

@@ -530,6 +530,7 @@ pub enum ToClient {
         is_moving: bool,
     },
     /// So many sessions have lately said that they are `Delayed`. It answers that, and any renewal while they are a crowd.
+    /// With none, it says that the holder has just stood still, so that the renewal shows nothing of the network.
     Delayed {
         sessions: u32,
     },

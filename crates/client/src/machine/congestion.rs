@@ -150,6 +150,9 @@ impl Congestion {
     }
 
     pub fn on_crowd(&mut self, sessions: u32) {
+        if sessions == 0 {
+            return self.measuring = None;
+        }
         self.crowd = sessions;
         if self.is_pausing() {
             mark!("client: spaces its requests out for an overfull link");

@@ -79,3 +79,18 @@ fn a_busy_sessions_renewals_go_with_its_requests() {
     }
     assert!(renewals >= 6, "{renewals}");
 }
+
+#[test]
+fn a_round_trip_in_which_the_holder_stood_still_is_no_delay() {
+    let mut stage = stage_after(5);
+    let sent = loop {
+        stage.pass(10);
+        if let [ToRank::Renew { sent, .. }] = stage.sent(0)[..] {
+            break sent;
+        }
+    };
+    stage.pass(800);
+    stage.tell(0, ToClient::Delayed { sessions: 0 });
+    stage.tell(0, ToClient::Renewed { sent, lease: Some(CACHE_LEASE) });
+    assert_eq!(stage.sent(0), []);
+}

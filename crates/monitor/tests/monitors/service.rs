@@ -309,14 +309,18 @@ fn a_load_for_which_any_host_takes_cores_does_not_send_the_rank_back() {
 fn a_holder_behind_a_full_link_keeps_its_rank_through_gaps_but_not_through_death() {
     let mut world = World::new(1, 3);
     (world.server(0).sessions, world.server(0).delayed_sessions) = (900, 600);
-    world.run(500);
-    for _ in 0..10 {
-        world.paused.insert(Server(0));
-        world.run(2000);
-        world.paused.clear();
-        world.run(100);
-    }
+    limp(&mut world, &[Server(0)], (500, 100), 600);
+    limp(&mut world, &[Server(0)], (2000, 100), 21_000);
     assert_eq!(world.epochs(), [1]);
     world.paused.insert(Server(0));
     assert!(world.await_holder(0, 2) < 4500);
+}
+
+#[test]
+fn a_holder_whose_beacons_were_punctual_is_given_up_as_soon_as_ever_whatever_its_sessions_say() {
+    let mut world = World::new(1, 3);
+    (world.server(0).sessions, world.server(0).delayed_sessions) = (900, 600);
+    world.run(500);
+    world.paused.insert(Server(0));
+    assert!(world.await_holder(0, 2) < 1300);
 }

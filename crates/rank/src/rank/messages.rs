@@ -6,7 +6,7 @@ use rankfs_proto::{
     control::{Control, Replays, ReplaysWanted, Vouched},
     hash::HashMap,
     machine::Conn,
-    session::{Deferred, Hello, LEAST_DELAYED_CROWD, SessionToken, ToClient, ToRank},
+    session::{Deferred, Hello, SessionToken, ToClient, ToRank},
     time::CACHE_LEASE,
     token::{Access, OpenToken},
 };
@@ -241,9 +241,8 @@ impl Rank {
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {
-                let delayed = sessions.delayed.count(cx.now.instant);
-                if delayed >= LEAST_DELAYED_CROWD {
-                    cx.outbox.send_at_once(conn, ToClient::Delayed { sessions: delayed });
+                if let Some(news) = sessions.delayed.news(cx.now.instant).filter(|_| sessions.are_many()) {
+                    cx.outbox.send_at_once(conn, news);
                 }
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }

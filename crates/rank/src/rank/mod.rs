@@ -367,6 +367,11 @@ impl Rank {
         }
     }
 
+    fn set_clock(&mut self, now: Now) {
+        self.cx.now = now;
+        self.sessions.delayed.note_lateness(now.instant, now.instant - self.next_tick);
+    }
+
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
         self.cx.budget.begin_turn();
@@ -428,7 +433,7 @@ impl Machine for Rank {
     type Done = RankDone;
 
     fn handle(&mut self, now: Now, event: Event<RankDone>, out: &mut Vec<Effect<RankDone>>) {
-        self.cx.now = now;
+        self.set_clock(now);
         match event {
             Event::Accepted { conn, peer } => self.cx.outbox.set_link(conn, Link::New(peer)),
             Event::Done(RankDone::Database(done)) => self.cx.db.finish(now.instant, done),
@@ -479,7 +484,7 @@ impl Machine for Rank {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {
-        self.cx.now = now;
+        self.set_clock(now);
         let mut due = if self.has_stopped() { Instant::NEVER } else { self.work() };
         if !self.has_stopped() {
             due = due.min(self.cx.outbox.tend_witnesses(now.instant, &mut self.cx.db));
