@@ -1,7 +1,8 @@
 //! A mount hands itself to a successor, while either can be killed or paused at any step. Each has a keeper.
 //!
 //! A process *speaks* when it answers the kernel or sends a change to a rank. Its tables are true if they show all that has been said.
-//! A killed process dies thread by thread, so it can still take one more step after its keeper has been woken.
+//! A killed process dies thread by thread, so it can still take steps after its keeper has been woken. But none of its threads returns
+//! from a system call, so it receives nothing more.
 
 use stateright::{Model, Property};
 
@@ -114,6 +115,7 @@ impl Succession {
                 state.processes[NEW].keeper = if late_keeper { Keeper::Idle } else { Keeper::Watching };
                 Stage::Ready
             }
+            (NEW, Stage::Ready) if state.processes[NEW].is_killed => return None,
             // The tables are sent after the offer.
             (NEW, Stage::Ready) if state.processes[OLD].stage != Stage::Frozen => {
                 state.processes[NEW].knows = state.saved?;
