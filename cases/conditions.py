@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from odd_callers import UNKNOWING
 from outages import own_ceph
+from replacing import Replacer
 from upgrades import FIXTURES, SHAPE, evict_the_absent, must, unpack
 
 TOP = "/under"
@@ -73,5 +74,6 @@ CONDITIONS = {
         prepare=unpack_the_first_release,
         before_mounting=lambda cluster: (evict_the_absent(cluster), mount_only_top(cluster)),
     ),
+    "replaced": Condition(after_mounting=lambda cluster: Replacer(cluster, *cluster.mounts).start()),
     "rados": Condition(prepare=own_ceph()),
 }

@@ -5,22 +5,16 @@ import subprocess
 from rig import by_hand, case
 
 
+def run_races(cluster, a, b, shape, seconds=5):
+    words = [a, b, shape, "--seed", "1", "--seconds", str(seconds), "--round-ms", "500"]
+    command = [cluster.binary.with_name("rankfs-races"), *words]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+    return result.returncode == 0, result.stdout.strip()
+
+
 def race(defect, shape):
     def run(cluster, a, b):
-        command = [
-            cluster.binary.with_name("rankfs-races"),
-            a,
-            b,
-            shape,
-            "--seed",
-            "1",
-            "--seconds",
-            "5",
-            "--round-ms",
-            "500",
-        ]
-        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
-        return result.returncode == 0, result.stdout.strip()
+        return run_races(cluster, a, b, shape)
 
     run.__name__ = "race_" + shape.replace("-", "_")
     return case(defect)(run)
