@@ -22,6 +22,9 @@ A call that a limit on rates has put off is let go.
 - The old process killed a late successor and served on. The successor may just have taken over and spoken.
 - A keeper only looked whether its process held the baton. A killed process dies thread by thread, so it can take the baton after its keeper has looked, and then nobody ends the mount. The keeper now withdraws the offer first.
 
+The model at first let a killed successor go on to receive the tables, take the baton after its keeper had gone, and so leave the mount to nobody. It was landed without having been run, and CI found that.
+The model was changed, and not the program: a keeper is woken only once every thread has the signal, and none of them then returns from a system call. The rule rests on that.
+
 The simulator does not replace clients. Two tests drive the client's machine alone, and all else is on real processes.
 
 ## What else was weighed
