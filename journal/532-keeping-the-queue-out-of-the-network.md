@@ -7,7 +7,7 @@ A session that finds its holder far away spaces its requests out, and those that
 - **The measure is a renewal's round trip.** An answer's would include the store and other clients' locks. The renewal goes in a request's packet, and so costs none. It also brings the lease that the next steps need.
 - **The pause is the square of the delay:** a second at 100 ms over the quickest round trip. A short queue shows only as lost packets, each of which is a round trip 200 ms longer, so the mean covers that too.
 - **Only a crowd pauses.** A delayed session says so, and the holder answers with how many have. Under 32, nobody pauses. So a node with a bad path of its own loses nothing, and a liar can slow only those who are delayed themselves.
-- **The monitors bear with such a holder.** If a quarter of its sessions are delayed, it is allowed 4 s of silence, and neither late beacons nor other holders' lost calls count against it.
+- **The monitors bear with such a holder.** If a quarter of its sessions are delayed and a beacon has been late, it is allowed 4 s of silence, and neither late beacons nor other holders' lost calls count against it.
 
 I did not build these:
 - **A controller in the holder.** It would have thousands of samples a second. But a tenant with the most connections could then slow everybody.
@@ -35,7 +35,10 @@ The link fills as the first period begins.
 | The same | 200 | 447, 1,028, 1,071, 1,142, 1,161 | 7.3 | 0 |
 | Of up to 3 s | 200 | 370, 596, 424, 893, 936 | 13 | 1 |
 | Twice the pause, smoothed over 16 trips | 200 | 432, 805, 998, 1,098, 1,211 | 9.6 | 1 |
+| What was kept, without the rule for faltering holders, and with the mend of [G2601](bug-G2601-a-stall-looked-like-a-full-link.md). The cores were starved | 2,000 | 435, 615, 939, 1,050, 861 | 9.2 | 0 |
+| The same | 200 | 456, 721, 912, 1,127, 860 | 8.0 | 0 |
 
+The first row's rates are those of 463, and the rest of it is my own run. [Journal 535](535-a-quarter-of-the-size.md) has real machines.
 In the kept rows, the queue of 2,000 drained in 7 s, and then held 0 to 350 packets.
 
 ## Wrong guesses
@@ -44,7 +47,7 @@ In the kept rows, the queue of 2,000 drained in 7 s, and then held 0 to 350 pack
 - **That a holder falters before its link silences it.** [One rule](532-bearing-with-a-faltering-holder.patch) gave 4 s to any crowded holder whose beacon had just been late. The rows of 3 had it, and two holders were deposed all the same. It would have slowed some real takeovers, so it was dropped.
 
 ## What remains
-- **The first seconds.** All clients are in the queue before any has measured it. A link that shrinks at a stroke can then lose beacons for 1.1 s before one has said that sessions are delayed. That cost a healthy holder its rank in 2 of 4 runs with a queue of 200, and 1 of 6 with 2,000. The successor did not collapse.
+- **The first seconds.** All clients are in the queue before any has measured it. A link that shrinks at a stroke can then lose beacons for 1.1 s before one has said that sessions are delayed. That cost a healthy holder its rank in 2 of 5 runs with a queue of 200, and 1 of 7 with 2,000. The successor did not collapse.
 - **Calls still wait.** The link is too small, so the oldest call stays at about 5 s. One is several requests, each of which may pause for 2 s.
 - **A holder that dies behind a full link is replaced after 4 s,** and not 1.1.
 - Renewals go every 3 s whatever the pause. A link that cannot carry those, which is about a packet a second for each client, cannot be helped.

@@ -2,7 +2,7 @@
 
 State: open
 
-**How it shows.** `CUT=no CLIENTS=900 RATE=1800 PACKETS=3000 QUEUE=200 scripts/bad-links` deposed a holder in 2 of 4 runs. Calls waited up to 13 s, and then the successor served as well as its link allowed.
+**How it shows.** `CUT=no CLIENTS=900 RATE=1800 PACKETS=3000 QUEUE=200 scripts/bad-links` deposed a holder in 2 of 5 runs, with various settings. Calls waited up to 13 s, and then the successor served as well as its link allowed.
 
 **Found by.** [Mending G630](532-keeping-the-queue-out-of-the-network.md).
 
