@@ -49,5 +49,11 @@ A lease would have let a frozen sweep wake and delete what a later backup relies
 - **A later backup in a twentieth of the first one's time.** It took a sixth to an eighth. The 10 million files had no contents, so the first took only 4.6 s, and a backup of nothing takes 0.3 s to connect and cut a snapshot. Its processor time was 0.3 s against 8.6. That many files with contents were not tried: at the import's 6,000 a second they would take half an hour to make.
 - **80% of the store's rate.** It reached 46% at first. A guess that `load` read each block twice was wrong. But that gave each read a buffer of 16 MiB and then shrank it, which copied it. Reading the known length cut the processor time for 2 GiB from 4.7 to 3.8 s, and gave 47 to 53%. Ceph, the hashing and the writing all shared three cores, and `rados bench` does neither of the last two.
 
+## What was tried by hand
+- The guide, onto a second Ceph with another fsid and other keys, from an erasure-coded pool. The backups ran under load and a takeover, and the first restore was killed. `rsync -aHAXc` found no difference. Local commands stood in for `ssh`, the package and `systemctl`.
+- A restore onto an empty local store, killed at each of its 701 steps and run again. CI takes four of those.
+- SeaweedFS over TLS, with 1,300 blocks, so that a listing has two pages.
+- 400,000 files, so that nothing is swept at once. A block and a pack were then removed from the folder. The next backup did not notice, and the one after a jump of eight days put them back and swept.
+
 ## What was wrong at first
 [A2661](bug-A2661-faults-in-the-first-backups-with-contents.md) and [A2662](bug-A2662-a-repair-gives-up-what-a-backup-has.md), which a tester found. It was a model, and had written none of this.
