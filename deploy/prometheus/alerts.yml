@@ -86,6 +86,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A rank has used most of its inode numbers. `rankfs status` names it. Pin its directories to another rank.
+      - alert: RankfsBackupOld
+        expr: max(rankfs_warnings{code="backup_old"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The last good backup is older than its --warn-after. See why `rankfs backup` fails, or does not run.
       - alert: RankfsJobsWait
         expr: max(rankfs_warnings{code="client_waiting"}) > 0
         for: 1m

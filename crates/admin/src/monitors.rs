@@ -7,7 +7,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{
     Instant, Message, Now, Role,
-    control::{Action, AdminRequest, AdminResponse, ClusterStatus, Control},
+    control::{Action, AdminRequest, AdminResponse, ClusterStatus, Control, GoodBackup},
+    level::Newest,
     machine::{Conn, Effect, Event, Machine},
 };
 use tokio::{
@@ -92,6 +93,13 @@ impl Admin {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Does nothing until an upgrade to this release has been finished.
+    pub async fn record_backup(&self, backup: GoodBackup) -> Result<()> {
+        let level = self.wait_for(ANSWER_PATIENCE, |status| Ok(status.level)).await?;
+        let Some(backup) = Newest::at(level, backup) else { return Ok(()) };
+        self.act(Action::BackedUp(backup)).await
     }
 
     /// Polls the status until `check` finds something in it, or fails.

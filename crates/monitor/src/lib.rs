@@ -31,7 +31,7 @@ mod watch;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Identity, Instant, Level, Now,
+    Identity, Instant, Level, Now, Timestamp,
     control::{Appeals, Control, Rack, RankMap},
     level::Misfit,
     machine::{Conn, Effect, Event, Machine},
@@ -118,6 +118,8 @@ pub struct Monitor {
     /// Events that may call for a decision bring this forward. A flood of subscribers does not.
     next_round: Instant,
     started: Option<Instant>,
+    /// As of the last round.
+    wall: Timestamp,
 }
 
 impl Monitor {
@@ -142,6 +144,7 @@ impl Monitor {
             published: None,
             next_round: Instant(0),
             started: None,
+            wall: Timestamp::default(),
             config,
         }
     }
@@ -211,6 +214,7 @@ impl Monitor {
     /// One round of looking, telling the other monitors, and deciding.
     fn round(&mut self, now: Now, out: &mut Out) {
         self.started.get_or_insert(now.instant);
+        self.wall = now.wall;
         self.publish(now.instant, out);
         for conn in self.watch.abandoned(now.instant) {
             self.disconnect(now.instant, conn, out);

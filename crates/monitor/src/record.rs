@@ -10,11 +10,11 @@ use itertools::Itertools;
 use rankfs_proto::{
     Level, RankId,
     control::{
-        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, Rack, RankMap, RankMap4, RankMap8, RankSlot,
-        Reached, ServerId, Service, Takeover,
+        Cause, GoodBackup, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, Rack, RankMap, RankMap4, RankMap8,
+        RankSlot, Reached, ServerId, Service, Takeover,
     },
     ids::{Generation, MAX_RANKS},
-    level::Misfit,
+    level::{Misfit, Newest},
     token::ClusterKey,
 };
 use rankfs_store::StoreError;
@@ -22,6 +22,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
+/// The same record, and then its backups. Only level 2 has any, so until then the release before can read the map.
+const FORMAT_WITH_BACKUPS: u16 = MAP_FORMAT + 1;
 
 /// Servers read its first three fields too, by [`RankMap::from_object`]. The parameters are for older formats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub struct Record<Map = RankMap, Racks = BTreeMap<ServerId, Rack>> {
     pub monitors: usize,
     /// Of the holders and followers that have one. They are here so that all monitors offer a holder the same witnesses.
     pub racks: Racks,
+    #[serde(skip)]
+    pub backups: Option<Newest<Vec<GoodBackup>>>,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.
@@ -115,6 +119,10 @@ impl Record {
         self.notes.resize(total, RankDetails::default());
     }
 
+    pub fn backups(&self) -> &[GoodBackup] {
+        self.backups.as_ref().and_then(|it| it.open(self.map.level)).map_or(&[], Vec::as_slice)
+    }
+
     pub fn holders(&self) -> impl Iterator<Item = &ServerId> {
         self.map.ranks.iter().filter_map(|slot| slot.holder.as_ref())
     }
@@ -179,8 +187,12 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let header = [MAP_MAGIC.as_slice(), &MAP_FORMAT.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(self, header).expect("a record always encodes");
+        let header = |format: u16| [MAP_MAGIC.as_slice(), &format.to_le_bytes()].concat();
+        let bytes = match &self.backups {
+            None => postcard::to_extend(self, header(MAP_FORMAT)),
+            Some(backups) => postcard::to_extend(&(self, backups), header(FORMAT_WITH_BACKUPS)),
+        };
+        let mut bytes = bytes.expect("a record always encodes");
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         bytes.into()
     }
@@ -211,9 +223,12 @@ impl Record {
             5 => Record::<RankMap8, ()>::upgraded(fields, |()| BTreeMap::new()),
             6..=8 => Record::<RankMap8>::upgraded(fields, |racks| racks),
             MAP_FORMAT => postcard::from_bytes(fields).ok(),
+            FORMAT_WITH_BACKUPS => postcard::from_bytes(fields)
+                .ok()
+                .map(|(record, backups)| Record { backups: Some(backups), ..record }),
             format => {
                 return Err(format!(
-                    "the rank map has format {format}, and this monitor reads only 4 to {MAP_FORMAT}: run the rankfs that wrote it"
+                    "the rank map has format {format}, and this monitor reads only 4 to {FORMAT_WITH_BACKUPS}: run the rankfs that wrote it"
                 ).into());
             }
         };
@@ -223,7 +238,7 @@ impl Record {
 
 impl<Map: Into<RankMap> + DeserializeOwned, Racks: DeserializeOwned> Record<Map, Racks> {
     fn upgraded(fields: &[u8], upgrade: impl Fn(Racks) -> BTreeMap<ServerId, Rack>) -> Option<Record> {
-        let Self { version, guard, map, key, notes, follows, takeovers, reached, monitors, racks } =
+        let Self { version, guard, map, key, notes, follows, takeovers, reached, monitors, racks, backups } =
             postcard::from_bytes(fields).ok()?;
         let map = Arc::new(Arc::into_inner(map)?.into());
         Some(Record {
@@ -237,6 +252,7 @@ impl<Map: Into<RankMap> + DeserializeOwned, Racks: DeserializeOwned> Record<Map,
             reached,
             monitors,
             racks: upgrade(racks),
+            backups,
         })
     }
 }
@@ -317,10 +333,13 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_by_name() {
-        let mut bytes = [MAP_MAGIC.as_slice(), &(MAP_FORMAT + 1).to_le_bytes()].concat();
+        let mut bytes = [MAP_MAGIC.as_slice(), &(FORMAT_WITH_BACKUPS + 1).to_le_bytes()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         assert!(
-            Record::decode(&bytes).unwrap_err().to_string().contains(&format!("format {},", MAP_FORMAT + 1))
+            Record::decode(&bytes)
+                .unwrap_err()
+                .to_string()
+                .contains(&format!("format {},", FORMAT_WITH_BACKUPS + 1))
         );
     }
 }

@@ -2,7 +2,10 @@
 
 use rankfs_proto::{
     Instant, RankId,
-    control::{Apart, BEACON_EVERY, Beacon, ClusterStatus, Duty, MonitorInfo, RankInfo, StandbyInfo},
+    control::{
+        Apart, BEACON_EVERY, BackupInfo, Beacon, ClusterStatus, Duty, GoodBackup, MonitorInfo, RankInfo,
+        StandbyInfo,
+    },
 };
 
 use crate::{Monitor, SETTLING, quorum::View, record::Record, survey::Survey, watch::Health};
@@ -45,8 +48,14 @@ impl Monitor {
             takeovers: record.takeovers.iter().cloned().collect(),
             revoked: record.map.revoked.iter().cloned().collect(),
             balancer: record.map.balancer,
+            backups: record.backups().iter().map(|it| self.backup_info(it)).collect(),
             ..status
         }
+    }
+
+    fn backup_info(&self, &GoodBackup { time, has_contents, warn_after }: &GoodBackup) -> BackupInfo {
+        let age_seconds = self.wall.seconds.saturating_sub(time.seconds).max(0).unsigned_abs();
+        BackupInfo { has_contents, age_seconds, warn_after_seconds: warn_after.map(|it| it.as_secs()) }
     }
 
     fn short_list(&self) -> Option<String> {

@@ -6,10 +6,12 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::probe::{self, Breach};
 
 /// The number in `rankfs --version`, the packages and CHANGELOG.md. Releases that differ only in its last part have one level.
-pub const RELEASE: &str = "0.2.0";
+pub const RELEASE: &str = "0.3.0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Level(pub u16);
@@ -19,7 +21,7 @@ impl Level {
     /// lead gives the cluster its own level.
     pub const NONE: Level = Level(0);
     /// This release's.
-    pub const NEWEST: Level = Level(1);
+    pub const NEWEST: Level = Level(2);
 
     /// The oldest that a release of this level knows.
     pub fn previous(self) -> Level {
@@ -57,6 +59,31 @@ impl Default for Level {
 impl fmt::Display for Level {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// What only the newest level may send or store. The release before could not decode it, so it can be made and opened only by
+/// naming the level that is in force: the rank map's, or the lower of that and the connection's.
+///
+/// It adds no bytes, and is taken off again when the next level comes.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Newest<T>(T);
+
+impl<T> Newest<T> {
+    pub fn at(level: Level, value: T) -> Option<Newest<T>> {
+        (level >= Level::NEWEST || Breach::NewestTooSoon.planted()).then_some(Newest(value))
+    }
+
+    /// A peer may have sent it too soon.
+    pub fn open(&self, level: Level) -> Option<&T> {
+        (level >= Level::NEWEST).then_some(&self.0)
+    }
+}
+
+impl<T: Serialize> Serialize for Newest<T> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        probe::note_newest();
+        self.0.serialize(out)
     }
 }
 

@@ -81,6 +81,8 @@ pub fn die_if_asked(mark: &str) {
 /// A safeguard that a test can take out, to show that its checks would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Breach {
+    /// What only the newest level has is sent and stored at the one before.
+    NewestTooSoon,
     /// A successor does not seal the journal.
     NoFence,
     /// A holder calls changes safe although the fence refused them. That renews no lease, and spoils no journal.
@@ -346,6 +348,21 @@ pub enum Breach {
 #[cfg(debug_assertions)]
 thread_local! {
     static PLANTED: std::cell::RefCell<String> = std::env::var("RANKFS_BREACH").unwrap_or_default().into();
+}
+
+thread_local! {
+    static NEWEST_ENCODED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+pub(crate) fn note_newest() {
+    if cfg!(debug_assertions) {
+        NEWEST_ENCODED.set(true);
+    }
+}
+
+/// Whether this thread has encoded a [`Newest`](crate::level::Newest) since it last asked.
+pub fn has_encoded_newest() -> bool {
+    NEWEST_ENCODED.take()
 }
 
 impl Breach {

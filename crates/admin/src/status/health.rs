@@ -2,7 +2,8 @@
 //! all show these same warnings.
 
 use rankfs_proto::control::{
-    Apart, ClientWait, ClientWaits, ClusterStatus, OsdWatchStatus, Phase, RankInfo, Service, StoppedClient,
+    Apart, BackupInfo, ClientWait, ClientWaits, ClusterStatus, OsdWatchStatus, Phase, RankInfo, Service,
+    StoppedClient,
 };
 use serde::Serialize;
 
@@ -53,6 +54,7 @@ pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     warnings.extend(of_limping(status));
     warnings.extend(of_monitors(status));
     warnings.extend(of_racks(status));
+    warnings.extend(status.backups.iter().filter_map(of_backup));
     warnings
 }
 
@@ -177,6 +179,18 @@ fn of_limping(status: &ClusterStatus) -> impl Iterator<Item = Warning> {
             "See whether its machine swaps, is throttled or lacks cores. A rank moves off it once a standby is sound.",
         )
     })
+}
+
+fn of_backup(backup: &BackupInfo) -> Option<Warning> {
+    let remedy = "See why `rankfs backup` has not succeeded since. If that is meant, make one with a longer --warn-after, or `off`.";
+    (backup.age_seconds > backup.warn_after_seconds?)
+        .then(|| warning("backup_old", describe_backup(backup), remedy))
+}
+
+pub(super) fn describe_backup(backup: &BackupInfo) -> String {
+    let kind = if backup.has_contents { "with contents" } else { "of the metadata" };
+    let age = indicatif::HumanDuration(std::time::Duration::from_secs(backup.age_seconds));
+    format!("the last good backup {kind} is {age} old")
 }
 
 fn of_racks(status: &ClusterStatus) -> Vec<Warning> {

@@ -31,6 +31,7 @@ impl Display for Report<'_> {
             monitors(status),
             racks(status),
             builds(status),
+            status.backups.iter().map(health::describe_backup).join("\n"),
             takeovers(status),
             fallbacks(status),
             unwatched_osds(status),

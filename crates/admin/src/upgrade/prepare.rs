@@ -64,7 +64,7 @@ fn lack(status: &ClusterStatus, is_monitor: bool) -> Option<String> {
     let leaderless = status.ranks.is_empty() || !status.monitors.iter().any(|it| it.leader);
     let ranks = status.living_ranks().filter(|it| it.phase != Some(Phase::Active) || it.handing_over);
     let ranks = ranks.map(|it| format!("rank {} is not settled on a server", it.rank));
-    let standbys = status.standbys.iter().filter(|it| !it.warm || it.store != Reach::Steady);
+    let standbys = status.standbys.iter().filter(|it| !it.warm || it.store > Reach::Recovering);
     let standbys = standbys.map(|it| format!("standby {} has not caught up", it.server));
     let no_standby = !is_monitor && status.standbys.is_empty();
     (leaderless.then(|| "no monitor leads".to_owned()).into_iter())

@@ -15,6 +15,8 @@ use serde::de::{
     VariantAccess, Visitor, value::Error,
 };
 
+/// Begins the shape of what only the newest level may use. It adds no bytes.
+pub const NEWEST: &str = "newest ";
 const MAX_ATTEMPTS: usize = 100_000;
 
 pub struct Layouts {
@@ -150,7 +152,10 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Result<V::Value, Error> {
         let mut inner = String::new();
         let value = visitor.visit_newtype_struct(Tracer { layouts: self.layouts, shape: &mut inner })?;
-        self.define(name, &tuple(&[inner]));
+        match name {
+            "Newest" => *self.shape = format!("{NEWEST}{inner}"),
+            _ => self.define(name, &tuple(&[inner])),
+        }
         Ok(value)
     }
 

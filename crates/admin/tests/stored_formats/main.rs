@@ -17,11 +17,12 @@ use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
 use rankfs_proto::{
     Entry, Ino, Name, TxnId,
-    control::{RankMap4, RankMap8},
+    control::{GoodBackup, RankMap4, RankMap8},
+    level::Newest,
 };
 use rankfs_rank::{Deposited, DepositsDocument, Edit, Ledger};
 
-use self::layout::Layouts;
+use self::layout::{Layouts, NEWEST};
 
 fn present_layouts() -> BTreeSet<String> {
     let mut layouts = Layouts::new();
@@ -29,6 +30,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<Record<RankMap8, ()>>("rank map 5");
     layouts.add::<Record<RankMap8>>("rank map 6");
     layouts.add::<Record>("rank map 9");
+    layouts.add::<(Record, Newest<Vec<GoodBackup>>)>("rank map 10");
     layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
     layouts.add::<BackupIndex<RankMap8>>("backup index 4");
     layouts.add::<BackupIndex>("backup index 5");
@@ -121,10 +123,10 @@ fn keys() -> impl Iterator<Item = String> {
     all.map(|key| format!("[key] {key:?} {:02x}", key.encode().iter().format("")))
 }
 
-/// The next release's file is a copy of this one. Returns its path.
+/// The next release's file is a copy of this one, so it leaves out what only this release must wait for. Returns its path.
 fn write_draft(name: &str, lines: &BTreeSet<String>) -> String {
     let draft = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
-    fs::write(&draft, lines.iter().map(|line| format!("{line}\n")).join("")).unwrap();
+    fs::write(&draft, lines.iter().map(|line| line.replace(NEWEST, "") + "\n").join("")).unwrap();
     draft.display().to_string()
 }
 

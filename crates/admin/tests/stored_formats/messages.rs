@@ -10,9 +10,12 @@ use rankfs_monitor::Gossip;
 use rankfs_proto::Message;
 use rankfs_rank::PeerMessage;
 
-use crate::{layout::Layouts, releases, write_draft};
+use crate::{
+    layout::{Layouts, NEWEST},
+    present_layouts, releases, write_draft,
+};
 
-pub fn present_messages() -> BTreeSet<String> {
+fn present_messages() -> BTreeSet<String> {
     let mut layouts = Layouts::new();
     layouts.add::<Message>("message");
     layouts.add::<PeerMessage>("between ranks");
@@ -24,12 +27,29 @@ pub fn present_messages() -> BTreeSet<String> {
 fn no_message_of_the_previous_release_has_been_altered() {
     let present = present_messages();
     let draft = write_draft("present.messages", &present);
-    for (release, released) in releases("messages") {
-        let altered = released.difference(&present).join("\n");
-        assert!(
-            altered.is_empty(),
-            "{release} sends these, which this build would misread:\n{altered}\n\
+    let [(release, released)] = &releases("messages")[..] else {
+        panic!("only one release before is served")
+    };
+    let altered = released.difference(&present).join("\n");
+    assert!(
+        altered.is_empty(),
+        "{release} sends these, which this build would misread:\n{altered}\n\
              Add a last variant instead: see CONTRIBUTING.md. This build's layouts are in {draft}"
-        );
-    }
+    );
+}
+
+#[test]
+fn each_new_variant_waits_for_the_level() {
+    let (previous, mut released) = releases("messages").remove(0);
+    released.extend(releases("layouts").into_iter().find(|(release, _)| *release == previous).unwrap().1);
+    let enum_of = |line: &str| Some(line.split_once(" #")?.0.to_owned());
+    let enums: BTreeSet<_> = released.iter().filter_map(|line| enum_of(line)).collect();
+    let present = &present_messages() | &present_layouts();
+    let added =
+        present.difference(&released).filter(|line| enum_of(line).is_some_and(|it| enums.contains(&it)));
+    let bare = added.filter(|line| !line.contains(NEWEST)).join("\n");
+    assert!(
+        bare.is_empty(),
+        "{previous} could be sent these, or find them stored. Wrap their fields in `Newest`:\n{bare}"
+    );
 }

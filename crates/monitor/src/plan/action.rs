@@ -1,9 +1,11 @@
 //! What an administrator's actions do to the record. One that is refused changes nothing.
 
+use itertools::Itertools;
 use rankfs_proto::{
     Epoch, Level, RankId,
-    control::{Action, Cause, RankSlot, Service},
+    control::{Action, Cause, GoodBackup, RankSlot, Service},
     ids::MAX_RANKS,
+    level::Newest,
 };
 
 use super::Draft;
@@ -28,6 +30,7 @@ impl Draft<'_> {
                 Ok(())
             }
             Action::Raise(level) => self.raise(level, monitors),
+            Action::BackedUp(ref backup) => self.note_backup(backup),
         }
     }
 
@@ -96,6 +99,22 @@ impl Draft<'_> {
 
     fn fail(&mut self, rank: RankId) -> Result<(), String> {
         if self.replace(rank, Cause::Failed) { Ok(()) } else { Err(no_standby(rank)) }
+    }
+
+    /// Backups may end in another order than they began.
+    fn note_backup(&mut self, backup: &Newest<GoodBackup>) -> Result<(), String> {
+        let level = self.record.map.level;
+        let new = *backup.open(level).ok_or("backups are recorded only after `rankfs upgrade finish`")?;
+        // One that a wrong clock had put in the future would outdate all that follow, and never grow old.
+        let new = GoodBackup { time: new.time.min(self.wall), ..new };
+        let outdates = |one: &GoodBackup, other: &GoodBackup| {
+            one.time >= other.time && one.has_contents >= other.has_contents
+        };
+        let kept = self.record.backups().iter().filter(|old| !outdates(&new, old)).copied();
+        let is_news = !kept.clone().any(|old| outdates(&old, &new));
+        self.record.backups =
+            Newest::at(level, kept.chain(is_news.then_some(new)).sorted_by_key(|it| it.time).collect());
+        Ok(())
     }
 
     fn revoke(&mut self, credential: &str) -> Result<(), String> {

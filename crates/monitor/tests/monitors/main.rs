@@ -2,6 +2,7 @@
 
 mod administration;
 mod false_alarms;
+mod levels;
 mod puppet;
 mod racks;
 mod service;

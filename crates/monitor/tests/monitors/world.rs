@@ -78,7 +78,16 @@ impl World {
 
     /// The same, with servers on so many hosts in turn.
     pub fn on_hosts(ranks: u16, racks: &[&str], hosts: usize) -> World {
-        let mut world = World { ranks, hosts: Some(hosts), ..World::default() };
+        World { ranks, hosts: Some(hosts), ..World::default() }.settled(racks)
+    }
+
+    /// Like [`World::new`], with the release before this one.
+    pub fn before_an_upgrade(ranks: u16, servers: usize) -> World {
+        World { ranks, release: Level::NEWEST.previous(), ..World::default() }.settled(&vec![""; servers])
+    }
+
+    fn settled(self, racks: &[&str]) -> World {
+        let mut world = self;
         MONITORS.into_iter().for_each(|index| world.start_monitor(index));
         for (index, rack) in racks.iter().enumerate() {
             world.start_server(index);
@@ -306,6 +315,10 @@ impl World {
 
     pub fn server(&mut self, index: usize) -> &mut Puppet {
         self.servers.get_mut(&index).unwrap()
+    }
+
+    pub fn misfit(&self, monitor: usize) -> Option<rankfs_proto::level::Misfit> {
+        self.monitors[&monitor].machine.misfit()
     }
 
     pub fn leaders(&self) -> Vec<usize> {

@@ -1,9 +1,11 @@
 //! What an administrator may ask of a monitor.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterStatus, ConnectedClient};
-use crate::{Epoch, Level, RankId};
+use crate::{Epoch, Level, RankId, Timestamp, level::Newest};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -46,6 +48,17 @@ pub enum Action {
     },
     /// Puts the cluster at this level for good, if every daemon knows it.
     Raise(Level),
+    BackedUp(Newest<GoodBackup>),
+}
+
+/// The monitors keep the latest with contents, and any later one without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GoodBackup {
+    /// Of its snapshot.
+    pub time: Timestamp,
+    pub has_contents: bool,
+    /// At this age it is too old.
+    pub warn_after: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

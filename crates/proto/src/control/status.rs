@@ -33,6 +33,15 @@ pub struct ClusterStatus {
     pub mounts: Vec<MountsBuild>,
     /// None unless the store is Ceph.
     pub osd_watch: Option<OsdWatchStatus>,
+    /// The last good one with contents, and any later one without.
+    pub backups: Vec<BackupInfo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupInfo {
+    pub has_contents: bool,
+    pub age_seconds: u64,
+    pub warn_after_seconds: Option<u64>,
 }
 
 /// How the monitors fare at marking silent OSDs down.

@@ -3,17 +3,19 @@
 use std::{
     num::{NonZeroU16, NonZeroU64},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use indicatif::BinaryBytes;
 use itertools::Itertools;
 use rankfs_admin::{
+    Admin,
     backup::{self, Copied, Destination, Fetched, Listed, Options, Verified, back_up},
     local_paths::refuse_users_links,
     output::{say, table},
 };
-use rankfs_proto::snapshot::MAX_SNAPSHOTS;
+use rankfs_proto::{control::GoodBackup, snapshot::MAX_SNAPSHOTS};
 use tokio::task::spawn_blocking;
 
 use super::{session, snapshot, typed_path, values};
@@ -26,7 +28,7 @@ const MOST_SHOWN: usize = 20;
     after_help = format!("A later backup to the same folder copies only what that lacks, so one that was interrupted goes on where it \
     stopped.\nThe folder gives up its oldest backups by itself. --list, --verify and --fetch need no cluster.\n\
     S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_REGION.\n\n{}", typed_path::HELP),
-    group = clap::ArgGroup::new("reading").args(["list", "verify", "fetch"]).conflicts_with_all(["metadata_only", "exclude", "keep", "rate"]),
+    group = clap::ArgGroup::new("reading").args(["list", "verify", "fetch"]).conflicts_with_all(["metadata_only", "exclude", "keep", "rate", "warn_after"]),
     group = clap::ArgGroup::new("of_one").args(["verify", "fetch"]),
 )]
 pub struct Args {
@@ -46,6 +48,10 @@ pub struct Args {
     /// Read no more from the cluster in a second, such as 200M
     #[arg(long, value_name = "BYTES", value_parser = rate)]
     rate: Option<NonZeroU64>,
+    /// Have `rankfs status` warn once this backup is so old, unless another has followed it; or `off`
+    #[arg(long, value_name = "AGE", default_value = "8d", value_parser = age_or_none)]
+    // With its whole path, clap takes the type for one value, and not for an option that may be absent.
+    warn_after: std::option::Option<Duration>,
     /// Make none, and show those that it has
     #[arg(long)]
     list: bool,
@@ -77,8 +83,12 @@ fn rate(text: &str) -> Result<NonZeroU64> {
         .context("it is in bytes a second, and must be 64K at least")
 }
 
+fn age_or_none(text: &str) -> Result<Option<Duration>> {
+    (!values::is_none(text)).then(|| values::age(text)).transpose()
+}
+
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let Args { folder, metadata_only, exclude, keep, rate, snapshot, .. } = args;
+    let Args { folder, metadata_only, exclude, keep, rate, warn_after, snapshot, .. } = args;
     let folder = Destination::new(folder, args.key.key, dir)?;
     refuse_users_links(&folder.local_paths()[0])?;
     if args.list {
@@ -105,6 +115,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let options = Options { metadata_only, keep: keep.and_then(NonZeroU16::new), left_out, bytes_per_second: rate };
         let Copied { ranks, kept, bytes, new_bytes, spared } =
             back_up(dir, paths.client(), &folder, options).await?;
+        let time = kept[kept.len() - 1].snapshot.time;
+        let good = GoodBackup { time, has_contents: !metadata_only, warn_after };
+        if let Err(error) = Admin::open(dir)?.record_backup(good).await {
+            eprintln!("rankfs: the backup is good, but `rankfs status` may not show it: {error:#}");
+        }
         for name in spared {
             eprintln!(
                 "rankfs: a backup that this folder has given up was made in another. Its snapshot {name} stays: \

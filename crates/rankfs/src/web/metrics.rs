@@ -192,6 +192,16 @@ fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
     gauge(registry, "monitor_up", "1 if this monitor hears that one", up);
     let leader = monitors().map(|(labels, monitor)| (labels, f64::from(monitor.leader)));
     gauge(registry, "monitor_leader", "1 for the monitor that leads", leader);
+    let backups = status
+        .backups
+        .iter()
+        .map(|it| (vec![("contents", it.has_contents.to_string())], it.age_seconds as f64));
+    gauge(
+        registry,
+        "backup_age_seconds",
+        "Of the last good backup with contents, and of any later one without",
+        backups,
+    );
     let warnings =
         health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
     gauge(registry, "warnings", "How many of each kind `rankfs status` shows", warnings);

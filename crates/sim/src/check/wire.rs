@@ -7,9 +7,10 @@ use std::{
 };
 
 use rankfs_proto::{
-    Epoch, Instant, Message, RankId,
+    Epoch, Instant, Level, Message, RankId,
     control::{Control, Phase, RankMap},
     ops::Outcome,
+    probe::has_encoded_newest,
     session::{RequestId, SessionToken, ToClient, ToRank},
     witness::ToWitness,
 };
@@ -70,6 +71,8 @@ pub struct Wiretap {
     pub signs_of_life: FxHashMap<(NodeId, RankId), Instant>,
     /// A session of the client's with the rank was told of an eviction at its very first hello, and so never began.
     pub turned_away: BTreeSet<(NodeId, RankId)>,
+    /// Those of the release before.
+    pub older_clients: BTreeSet<NodeId>,
     first_connections: FxHashMap<SessionToken, usize>,
     /// For each rank, the newest epoch that has written its journal or manifest.
     writers: FxHashMap<RankId, Epoch>,
@@ -107,6 +110,17 @@ impl Wiretap {
         }
     }
 
+    /// Messages are passed here as they are, so this encodes those that could be too new.
+    fn check_level(&self, (from, to, _): Route, message: &Message) {
+        let has_older_end = [from, to].iter().any(|end| self.older_clients.contains(end));
+        if has_older_end || self.map.level < Level::NEWEST {
+            let has_encoded_other = has_encoded_newest();
+            rankfs_namespace::rows::encode(message);
+            let is_newer = has_encoded_newest() || (has_encoded_other && self.map.level < Level::NEWEST);
+            promise!(!is_newer, "something newer was sent or stored at the older level, by {message:?}");
+        }
+    }
+
     fn see_map(&mut self, map: &Arc<RankMap>) {
         if map.version > self.map.version {
             self.map = map.clone();
@@ -116,6 +130,7 @@ impl Wiretap {
 
 impl Watcher for Wiretap {
     fn sent(&mut self, _: Instant, route: Route, message: &Message) {
+        self.check_level(route, message);
         self.largest_message = self.largest_message.max(match message {
             Message::Peer(bytes) => bytes.len(),
             Message::ToClient(answer @ ToClient::Answer { .. }) => {

@@ -5,6 +5,7 @@ mod faults;
 mod holders;
 mod loans;
 mod operator;
+mod upgrade;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,6 +32,7 @@ use rankfs_rank::{
 };
 use rankfs_store::MemoryStore;
 use std::sync::Arc;
+pub use upgrade::Upgrade;
 
 use crate::{
     check::{
@@ -61,6 +63,7 @@ pub struct Shape {
     pub tuning: Tuning,
     pub limits: Limits,
     pub weather: Weather,
+    pub upgrade: Upgrade,
 }
 
 impl Shape {
@@ -74,6 +77,7 @@ impl Shape {
             // Scripts stage an eviction by silence alone.
             limits: Limits { silence: EVICT_AFTER, ..Limits::default() },
             weather: Weather::FAIR,
+            upgrade: Upgrade::Finished,
         }
     }
 }
@@ -94,6 +98,7 @@ pub struct Cluster {
     shape: Shape,
     dice: Dice,
     operator: NodeId,
+    upgrade_tries: u32,
     faults: Faults,
     holders: Holders,
     borrowers: BTreeMap<ClientId, loans::Borrower>,
@@ -109,6 +114,8 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once every rank is active.
     pub fn start(shape: Shape, seed: u64, trace: Trace) -> Cluster {
+        // By an earlier run on this thread.
+        rankfs_proto::probe::has_encoded_newest();
         let mut dice = Dice::new(seed);
         let mut world = World::new(dice.fork(), shape.weather, Wiretap::default(), trace);
         if shape.tuning.segment_bytes == Tuning::tiny().segment_bytes {
@@ -134,6 +141,7 @@ impl Cluster {
             shape,
             dice,
             operator,
+            upgrade_tries: 0,
             faults,
             holders,
             settings: Vec::new(),
@@ -215,7 +223,10 @@ impl Cluster {
     }
 
     fn connect(&mut self, identity: Identity, config: Config) -> ClientId {
+        let level = self.shape.upgrade.first_level();
+        let (identity, config) = (Identity { level, ..identity }, Config { level, ..config });
         let node = self.world.add_node(identity.clone());
+        self.world.watcher.older_clients.extend((level < Level::NEWEST).then_some(node));
         self.world.start(node, ClientMachine::new(config.clone()));
         self.settings.push((identity, config));
         self.clients.push(node);
@@ -263,7 +274,7 @@ impl Cluster {
                 pid,
                 build: String::new(),
                 level: Level::NEWEST,
-                initial_level: Level::NEWEST,
+                initial_level: self.shape.upgrade.first_level(),
                 incarnation,
             };
             self.world.start(node, Monitor::new(config, metadata));
@@ -362,6 +373,7 @@ impl Cluster {
         if let Some(node) = self.world.step(limit) {
             self.inspect(node);
         }
+        self.watch_level();
     }
 
     fn inspect(&mut self, node: NodeId) {

@@ -304,6 +304,7 @@ impl Plan {
             tuning,
             limits,
             weather: weather(dice),
+            upgrade: crate::cluster::Upgrade::draw(&mut dice.clone()),
         };
         let mut clients: Vec<_> =
             (0..dice.within(2..=5)).map(|_| (dice.one_of(&[0, 6, 1000, 1000]), 1)).collect();

@@ -633,3 +633,8 @@ fn a_watch_rests_on_revokes_and_the_lease() {
 fn former_counts_after_a_reply() {
     is_noticed_by_script(Breach::FormerCountsAfterAReply, crate::popular_files::read_after_an_early_link);
 }
+
+#[test]
+fn newest_too_soon() {
+    is_noticed_by_chance(Breach::NewestTooSoon, Jobs::Mixed, "something newer was sent or stored");
+}
