@@ -63,7 +63,7 @@ def make_directory(path, mode=0o755):
     path.chmod(mode)
 
 
-@case("H2680")
+@case("C441")
 def a_strangers_walk_through_roots_directories_takes_one_trip_a_step(cluster, a, b):
     a.chmod(0o755)
     (deep := a / "1/2/3/4/5/6").mkdir(parents=True)
@@ -82,7 +82,7 @@ def a_strangers_walk_through_roots_directories_takes_one_trip_a_step(cluster, a,
     return verdict(as_one_of_them("stranger", cheapest_walk), 6)
 
 
-@case("H2680")
+@case("C441")
 def a_hidden_group_changes_no_answer(cluster, a, b):
     def attempts(path):
         def chmod(mode):
@@ -145,12 +145,12 @@ def shut_a_friend_out(a, b, turns):
     return not wrong, f"the friend was let in at the turns {wrong}"
 
 
-@case("H2680")
+@case("C441")
 def a_first_list_counts_at_once_though_the_group_was_hidden(cluster, a, b):
     return shut_a_friend_out(a, b, turns=8)
 
 
-@case("H2680")
+@case("C441")
 def a_first_list_counts_at_once_though_the_group_was_hidden_and_answers_are_slow(cluster, a, b):
     slow = ["strace", "-fqqo/dev/null", f"-p{cluster.mounts[b].pid}", "-etrace=write,writev"]
     with subprocess.Popen([*slow, "-einject=write,writev:delay_enter=1000"], stderr=subprocess.DEVNULL) as tracer:

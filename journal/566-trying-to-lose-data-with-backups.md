@@ -20,4 +20,10 @@ A flipped byte in a block, a pack, a table and a ledger; a block that the pool h
 | A fetch into the backup's folder stopped later backups | |
 | After an undoing, a loss of both pools and a restore of an older backup, the folder refused every backup | Found by the script |
 
-Its author mended all six.
+Its author mended all six, and 70 more rounds then passed.
+
+## S3 and `snapshot diff`
+The same histories ran for 21 rounds against SeaweedFS, with no find. In 57 others a copy was kept up by the guide's `rsync` line.
+Its bytes and attributes always agreed, but for directories' times within one second, which `rsync` does not tell apart. Its hard links were split when one name of a file was renamed, since the diff lacked the other names. That is mended.
+
+The whole attack took about 20 minutes of a model's attention, and none of it was on RADOS or under load.

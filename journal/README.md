@@ -115,6 +115,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 311 [How the goals for deaths stand](311-how-the-goals-for-deaths-stand.md)
 - 415 [Replays that go round a broken path](415-replays-round-a-broken-path.md)
 - 416 [A list of the files that run](416-a-list-of-running-files.md)
+- 524 [The bookmark is written beside the append](524-the-bookmark-beside-the-append.md)
+- 525 [Nobody waits for another's link to a popular file](525-nobody-waits-for-anothers-link.md)
+- 526 [The writes of a takeover](526-the-writes-of-a-takeover.md)
+- 527 [A shorter replay, and a journal that is still slow to fill](527-a-shorter-replay.md)
+- 529 [The waits that break "other ranks keep serving"](529-waits-that-break-other-ranks-keep-serving.md)
 
 ## Caches and leases
 - 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
@@ -151,10 +156,13 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
 - 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
 - 405 [Timers on writes and locks](405-timers-on-writes-and-locks.md)
-- 477 [477. A recall names ranges](477-a-recall-names-ranges.md)
-- 478 [478. Spilling the copies of mapped pages](478-spilling-the-copies-of-mapped-pages.md)
-- 479 [479. Checking the proofs about pages](479-checking-the-proofs-about-pages.md)
-- 480 [480. An attack on programs' locks, and on what a grant renews](480-an-attack-on-programs-locks.md)
+- 477 [A recall names ranges](477-a-recall-names-ranges.md)
+- 478 [Spilling the copies of mapped pages](478-spilling-the-copies-of-mapped-pages.md)
+- 479 [Checking the proofs about pages](479-checking-the-proofs-about-pages.md)
+- 480 [An attack on programs' locks, and on what a grant renews](480-an-attack-on-programs-locks.md)
+- 516 [A job's own log is buffered under a lease](516-a-jobs-own-log.md)
+- 517 [Locks are taken ahead of an owner that strides](517-locks-ahead-of-a-stride.md)
+- 518 [The helper reads ahead of a stream](518-reading-ahead-of-a-stream.md)
 
 ## The mount and the kernel
 - 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
@@ -185,31 +193,34 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 412 [Moving a bound entry](412-moving-a-bound-entry.md)
 - 401 [The race tester with no excuse for a plain `read`](401-the-race-tester-with-no-excuse.md)
 - 449 [The mount's folders](449-the-mounts-folders.md)
-- 456 [456. Stored answers to checks, and receipts](456-stored-answers-and-receipts.md)
-- 457 [457. No second trip for access lists](457-no-second-trip-for-lists.md)
-- 487 [487. Refusing what cannot be kept](487-refusing-what-cannot-be-kept.md)
-- 488 [488. A mount sees its callers, or does not start](488-a-mount-sees-its-callers-or-does-not-start.md)
-- 489 [489. Checking the proofs about names](489-checking-the-proofs-about-names.md)
-- 492 [492. A keeper outlives the mount](492-a-keeper-outlives-the-mount.md)
-- 450 [450. Our own read loop](450-our-own-read-loop.md)
-- 451 [451. Pollers in place of followers](451-pollers-in-place-of-followers.md)
-- 452 [452. Pollers and scheduling groups](452-pollers-and-scheduling-groups.md)
-- 453 [453. Trying to break stored answers and wide modes](453-trying-to-break-stored-answers-and-wide-modes.md)
-- 490 [490. Attacking the keeper](490-attacking-the-keeper.md)
-- 493 [493. The sender reads its answer, and servers poll while they are busy](493-the-sender-reads-its-answer.md)
-- 458 [458. Attacks on the pollers, and on judging by lists](458-attacks-on-the-pollers-and-on-judging.md)
-- 459 [459. Where the pipeline's time goes](459-where-the-pipelines-time-goes.md)
-- 494 [494. Attacking the mount's refusals](494-attacking-the-refusals.md)
+- 456 [Stored answers to checks, and receipts](456-stored-answers-and-receipts.md)
+- 457 [No second trip for access lists](457-no-second-trip-for-lists.md)
+- 487 [Refusing what cannot be kept](487-refusing-what-cannot-be-kept.md)
+- 488 [A mount sees its callers, or does not start](488-a-mount-sees-its-callers-or-does-not-start.md)
+- 489 [Checking the proofs about names](489-checking-the-proofs-about-names.md)
+- 492 [A keeper outlives the mount](492-a-keeper-outlives-the-mount.md)
+- 450 [Our own read loop](450-our-own-read-loop.md)
+- 451 [Pollers in place of followers](451-pollers-in-place-of-followers.md)
+- 452 [Pollers and scheduling groups](452-pollers-and-scheduling-groups.md)
+- 453 [Trying to break stored answers and wide modes](453-trying-to-break-stored-answers-and-wide-modes.md)
+- 490 [Attacking the keeper](490-attacking-the-keeper.md)
+- 493 [The sender reads its answer, and servers poll while they are busy](493-the-sender-reads-its-answer.md)
+- 458 [Attacks on the pollers, and on judging by lists](458-attacks-on-the-pollers-and-on-judging.md)
+- 459 [Where the pipeline's time goes](459-where-the-pipelines-time-goes.md)
+- 494 [Attacking the mount's refusals](494-attacking-the-refusals.md)
+- 498 [A shorter CI](498-a-shorter-ci.md)
+- 564 [Hiding a directory's group from the kernel](564-hiding-a-directorys-group.md)
+- 565 [Pages of attributes ahead of a scan](565-pages-of-attributes-ahead-of-a-scan.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
 - 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
 - 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
 - 435 [Watching listings for locks](435-watching-listings.md)
-- 482 [482. Running and writing a program are hidden locks](482-programs-are-hidden-locks.md)
-- 483 [483. A grant renews only the files that have changed](483-a-grant-renews-only-what-has-changed.md)
-- 484 [484. A silent storer is still passed, and not evicted](484-storers-stay-as-they-are.md)
-- 485 [485. Trying the recalls of ranges](485-trying-the-recalls-of-ranges.md)
+- 482 [Running and writing a program are hidden locks](482-programs-are-hidden-locks.md)
+- 483 [A grant renews only the files that have changed](483-a-grant-renews-only-what-has-changed.md)
+- 484 [A silent storer is still passed, and not evicted](484-storers-stay-as-they-are.md)
+- 485 [Trying the recalls of ranges](485-trying-the-recalls-of-ranges.md)
 
 ## Seals, snapshots and repair
 - 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
@@ -226,6 +237,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
 - 360 [A repair gives up only what it has failed to read](360-reading-round-damage.md)
 - 361 [A holder restarts a journal that has lost its last segment](361-restarting-a-journal.md)
+- 556 [Backups with contents](556-backups-with-contents.md)
+- 557 [What has changed between two snapshots](557-what-has-changed.md)
 
 ## Access and sharing a site
 - 27 [Attacking a credential](27-attacking-a-credential.md)
@@ -255,11 +268,13 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 332 [Trying the guides and the packages as a new user](332-trying-the-guides-and-packages.md)
 - 370 [What a purge can prove](370-what-a-purge-can-prove.md)
-- 472 [472. One rule for paths](472-one-rule-for-paths.md)
-- 473 [473. A restore that can be undone](473-a-restore-that-can-be-undone.md)
-- 474 [474. A second import](474-a-second-import.md)
-- 475 [475. What a purge and a backup spare](475-what-a-purge-and-a-backup-spare.md)
-- 476 [476. Attacking the goodbye at exit, and a purge's evictions](476-attacking-the-goodbye-and-the-purges-evictions.md)
+- 472 [One rule for paths](472-one-rule-for-paths.md)
+- 473 [A restore that can be undone](473-a-restore-that-can-be-undone.md)
+- 474 [A second import](474-a-second-import.md)
+- 475 [What a purge and a backup spare](475-what-a-purge-and-a-backup-spare.md)
+- 476 [Attacking the goodbye at exit, and a purge's evictions](476-attacking-the-goodbye-and-the-purges-evictions.md)
+- 548 [A mount is handed to a new process](548-a-mount-is-handed-to-a-new-process.md)
+- 549 [A second look at rolling upgrades](549-a-second-look-at-rolling-upgrades.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -281,10 +296,17 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
 - 305 [`kestrel` profiled at full size](305-kestrel-profiled-at-full-size.md)
 - 330 [Benchmark runs up to `5a48fb40`](330-benchmark-runs-up-to-5a48fb40.md)
-- 462 [462. Where the time goes at full size](462-where-the-time-goes-at-full-size.md)
-- 463 [463. A holder's link that is overfull stays so](463-a-link-that-collapses.md)
-- 464 [464. A share for long listings](464-a-share-for-long-listings.md)
-- 465 [465. Trying the reading of revocations](465-trying-the-reading-of-revocations.md)
+- 462 [Where the time goes at full size](462-where-the-time-goes-at-full-size.md)
+- 463 [A holder's link that is overfull stays so](463-a-link-that-collapses.md)
+- 464 [A share for long listings](464-a-share-for-long-listings.md)
+- 465 [Trying the reading of revocations](465-trying-the-reading-of-revocations.md)
+- 508 [Confirming a change only if another client has looked](508-confirming-only-what-was-looked-at.md)
+- 509 [What polling gains and costs, and what is left of a tree's time](509-what-polling-gains-and-costs.md)
+- 532 [Clients pause, so that an overfull link drains](532-keeping-the-queue-out-of-the-network.md)
+- 533 [Fewer packets, and fewer shadow queries](533-fewer-packets-and-shadow-queries.md)
+- 534 [A machine that has lost its cores, and machines with several servers](534-stolen-cores-and-shared-hosts.md)
+- 535 [A quarter of the size, before and after](535-a-quarter-of-the-size.md)
+- 537 [Why a holder's memory went on growing](537-why-a-holders-memory-grows.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -338,6 +360,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 444 [Installing it outside the checkout](444-installing-the-last-code.md)
 - 447 [A third check of the changed tests](447-a-third-check-of-the-changed-tests.md)
 - 448 [The last checks of the mended code](448-the-last-checks.md)
+- 499 [Trying the commands, and the merged code](499-trying-the-commands.md)
+- 510 [An attack on the lease on logs](510-an-attack-on-the-lease-on-logs.md)
+- 528 [Attacking the clients' pauses and the hints of shadows](528-attacking-the-pauses-and-the-hints.md)
+- 536 [An attack on the bookmark, and on popular files' counts](536-attacking-the-bookmark-and-popular-files.md)
+- 566 [Trying to lose data with backups](566-trying-to-lose-data-with-backups.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -518,6 +545,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2375 | [Under Slurm 24.11, a node that has been resumed is not drained again](bug-A2375-a-resumed-node-is-not-drained-again.md) | mended |
 | A2462 | [A keeper that is killed while it drops pages never ends](bug-A2462-a-killed-keeper-stays.md) | mended, before any release had it |
 | A2463 | [Before Linux 6.18, a killed mount that is the last in its namespace never ends](bug-A2463-a-mount-that-is-last-in-its-namespace-stays.md) | mended |
+| A2563 | [An opening that is older than a log's lease overwrites its buffered lines](bug-A2563-an-older-opening-overwrites-buffered-lines.md) | mended |
+| A2660 | [A backup has no contents](bug-A2660-a-backup-has-no-contents.md) | mended |
+| A2661 | [Faults in the first backups with contents](bug-A2661-faults-in-the-first-backups-with-contents.md) | mended |
+| A2662 | [A repair gives up what a backup has](bug-A2662-a-repair-gives-up-what-a-backup-has.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -658,6 +689,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2423 | [A silent node that has run thousands of programs holds up a writer of one that has ended](bug-B2423-a-rank-forgets-which-locks-are-idle.md) | mended |
 | B2424 | [A script becomes half a program as it is started](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md) | mended, but for a second reader's pages |
 | B2443 | [Thousands of files that are open for reading and writing stall a mount](bug-B2443-many-open-files-stall-a-mount.md) | mended |
+| B2540 | [Reading back the end of a growing file sleeps for 6.6 ms](bug-B2540-reading-back-a-growing-file-sleeps.md) | mended |
+| B2541 | [Behind a slow link, `cat` of a busy log does not end](bug-B2541-cat-of-a-busy-log-never-ends.md) | mended |
+| B2560 | [Each line of a job's log waits for its rank](bug-B2560-each-line-of-a-log-waits-for-its-rank.md) | mended |
+| B2561 | [A cold stream is read at a third of tmpfs's rate, and at a sixth with `O_RDWR`](bug-B2561-a-cold-stream-is-slow.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -823,6 +858,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | open |
 | C2445 | [A loop device cannot read from a mount in a private PID namespace](bug-C2445-a-loop-device-fails-in-a-pod.md) | mended |
 | C2446 | [`..` is old if the mount cannot start its helper](bug-C2446-dot-dot-is-old-without-a-helper.md) | mended |
+| C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | mended |
+| C2562 | [Each lock of a stride waits for the journal](bug-C2562-each-piece-of-a-stride-waits-for-the-journal.md) | mended |
+| C2564 | [A log's buffered lines undo a time that another node has set since](bug-C2564-buffered-lines-undo-a-later-time.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -842,7 +880,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D13 | [A sealed file waits for a dead rank that has only its neighbour](bug-D13-sealed-file-waits-for-a-neighbour.md) | mended |
 | D14 | [`status` says healthy while a seal waits for a dead client](bug-D14-healthy-while-a-seal-waits.md) | mended |
 | D15 | [A seal misses a writer that moves to an heir](bug-D15-seal-misses-a-writer-in-a-drain.md) | mended |
-| D16 | [One job's stuck changes stop its user's other jobs](bug-D16-one-jobs-stuck-changes-stop-its-users-others.md) | **partly mended** |
+| D16 | [One job's stuck changes stop its user's other jobs](bug-D16-one-jobs-stuck-changes-stop-its-users-others.md) | partly mended. The rest has a proof |
 | D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
 | D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | closed: the rest is no wrong answer |
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
@@ -864,7 +902,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | | Bug | State |
 |---|---|---|
 | E1 | [A successor serves a journal that is known to have gone back](bug-E1-journal-that-went-back-is-served.md) | mended |
-| E2 | [A slightly older copy of the last segment is accepted](bug-E2-older-copy-of-the-last-segment.md) | mended |
+| E2 | [A slightly older copy of the last segment is accepted](bug-E2-older-copy-of-the-last-segment.md) | mended. Since [524](524-the-bookmark-beside-the-append.md) the bookmark is written beside the append, with the frame, so the second trip and the empty object that are described here have gone |
 | E3 | [An older manifest, put back with `rados put`, passes for the latest](bug-E3-older-manifest-by-rados-put.md) | mended |
 | E4 | [With its manifest and marker lost, a rank is formatted anew](bug-E4-lost-manifest-formats-the-rank.md) | mended |
 | E5 | [A lost rank map is made afresh](bug-E5-lost-rank-map-is-made-afresh.md) | mended |
@@ -988,7 +1026,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F3 | [Two backups at once both succeed, and leave none](bug-F3-two-backups-at-once.md) | mended |
 | F4 | [A damaged ledger is backed up over the good backup](bug-F4-damaged-ledger-is-backed-up.md) | mended |
 | F5 | [On the local store, `restore` hangs after it has erased most of the pool](bug-F5-restore-hangs.md) | mended |
-| F6 | [Beside one backup, compaction fills a store that was two thirds full](bug-F6-compaction-beside-a-snapshot.md) | **partly mended** |
+| F6 | [Beside one backup, compaction fills a store that was two thirds full](bug-F6-compaction-beside-a-snapshot.md) | partly mended |
 | F7 | [A mounted snapshot that expires lists directories as empty](bug-F7-expired-snapshot-looks-empty.md) | mended |
 | F8 | [A mount that outlives a restore keeps showing a tree that was undone](bug-F8-mount-outlives-a-restore.md) | mended |
 | F9 | [A snapshot keeps giving EIO after its table is put back](bug-F9-snapshot-keeps-mended-damage.md) | mended |
@@ -1071,7 +1109,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G25 | [A name whose first address drops packets cannot be dialed by a monitor](bug-G25-one-dead-address-hides-the-others.md) | mended |
 | G26 | [A mount with an administrator's credential counts against a holder, and not for it](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md) | mended |
 | G27 | [A verdict can land long after the holder is back](bug-G27-a-verdict-lands-late.md) | **no mend is possible** |
-| G28 | [A holder that dies with its witness leaves a dead client's directories locked for 45 s](bug-G28-a-holder-dies-with-its-witness.md) | **no mend is possible** |
+| G28 | [A holder that dies with its witness leaves a dead client's directories locked for 45 s](bug-G28-a-holder-dies-with-its-witness.md) | no mend is possible |
 | G29 | [A client that cannot reach a successor keeps its directories locked for ever](bug-G29-an-appellant-keeps-its-directories-locked.md) | mended |
 | G30 | [After a takeover, a limited credential that only appeals stops seals for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
 | G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
@@ -1082,7 +1120,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
 | G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
 | G38 | [A path leads to a dead rank that its directory has left](bug-G38-an-old-note-leads-to-a-dead-rank.md) | mended |
-| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open for a change that has been sent, with a proof** |
+| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | open for a change that has been sent, with a proof. Reads and other changes are mended |
 | G40 | [A holder whose writes to the local store fail at once keeps its rank](bug-G40-writes-fail-at-once-and-the-holder-stays.md) | mended |
 | G41 | [`rankfs fs rm -r` crashes on a deep tree](bug-G41-removing-a-deep-tree-overflows-the-stack.md) | mended |
 | G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
@@ -1111,7 +1149,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **open if only one rank is busy, with a proof** |
 | G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
-| G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | open |
+| G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | mended |
 | G631 | [A late answer from Ceph's manager crashes the monitors](bug-G631-a-monitor-aborts-in-free.md) | mended |
 | G680 | [A server that comes back from a cut deposes a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | mended |
 | G1100 | [Nodes that rewrite one file cost the square of their number](bug-G1100-nodes-that-rewrite-one-file-collapse.md) | mended |
@@ -1122,7 +1160,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G1507 | [Restarted monitors mark down an OSD that has often been down, and it exits](bug-G1507-restarted-monitors-make-an-osd-exit.md) | mended |
 | G1508 | [`rankfs up` fails if a node is dying as it looks](bug-G1508-up-takes-a-dying-node-for-a-live-one.md) | mended |
 | G1521 | [No alert fires for a monitor that is cut off](bug-G1521-no-alert-for-a-monitor-that-is-cut-off.md) | mended |
-| G1705 | [One rename that waits for a dead rank stops all its mount's renames](bug-G1705-one-waiting-rename-stops-all-others.md) | partly mended |
+| G1705 | [One rename that waits for a dead rank stops all its mount's renames](bug-G1705-one-waiting-rename-stops-all-others.md) | partly mended. The rest has proofs |
 | G1755 | [A client that ends between its hello and its welcome stops a rank's purges](bug-G1755-no-goodbye-before-a-welcome.md) | mended |
 | G1759 | [After a handover, overwriting a program that has just moved waits 45 s](bug-G1759-a-successor-waits-for-runners-that-have-come.md) | mended |
 | G1760 | [Monitors refuse relayed replays of over 8 KiB](bug-G1760-monitors-refuse-relayed-replays.md) | mended |
@@ -1134,6 +1172,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2341 | [A job that streams looks idle in `rankfs top`](bug-G2341-a-streaming-job-looks-idle.md) | mended |
 | G2460 | [SIGHUP ends a mount, and its log cannot be rotated](bug-G2460-a-hang-up-ends-a-mount.md) | mended |
 | G2461 | [The OOM killer can take a mount before the job that used the memory](bug-G2461-the-oom-killer-takes-a-mount.md) | mended |
+| G2580 | [A dead node costs a truncation's second twice](bug-G2580-a-dead-node-costs-a-second-twice.md) | mended |
+| G2600 | [A link that fills at a stroke can cost a healthy holder its rank](bug-G2600-a-link-that-fills-at-a-stroke.md) | open |
+| G2601 | [A holder's stall looked like a full link](bug-G2601-a-stall-looked-like-a-full-link.md) | mended |
+| G2640 | [Any upgrade of a mount ends its node's jobs](bug-G2640-a-mounts-upgrade-ends-its-jobs.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -1246,3 +1288,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I2206 | [The race tester fails rankfs for a page that Linux clears](bug-I2206-the-race-tester-blames-a-page-that-linux-clears.md) | mended |
 | I2207 | [A13's case fails if a reply is not early](bug-I2207-a-case-counts-on-early-replies.md) | mended |
 | I2444 | [The cases that imitate an older kernel run as on a new one](bug-I2444-cases-of-older-kernels-run-as-on-a-new-one.md) | mended |
+| I2680 | [Three cases that failed once each, under load](bug-I2680-three-cases-that-failed-under-load.md) | open for the remount. The other two are mended from reading, and were not reproduced |
