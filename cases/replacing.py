@@ -550,4 +550,4 @@ def a_mount_that_has_stopped_is_not_replaced(cluster, a, b):
         cluster.run("client", "evict", client)
     until(lambda: fails(os.write, file, b"x") or fails(os.fsync, file), "it has stopped")
     said = ask(cluster, a, *PATIENT).communicate()[0].strip()
-    return "has stopped" in said and fails(os.mkdir, a / "new"), said
+    return "mount it again" in said and fails(os.mkdir, a / "new"), said
