@@ -75,8 +75,8 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
             Call::Write { range, value } => (Effect::Write, range, value, false),
             Call::Store { range, value, bus_error_at: None } => (Effect::Store, range, value, false),
             Call::Store { range, value, .. } => (Effect::Uncertain, range, value, false),
-            Call::Append { at: Some(at), length, value } => (Effect::Write, at..at + length, value, true),
-            Call::Append { value, .. } => (Effect::Uncertain, 0..u64::MAX, value, true),
+            Call::Append { at: Some(at), length, value } => (Effect::Write, at..at + length, value, false),
+            Call::Append { value, .. } => (Effect::Uncertain, 0..u64::MAX, value, false),
             Call::Truncate { size } => (Effect::Truncation, size..u64::MAX, 0, true),
             Call::Stat { size } => (Effect::Sighting, size..size, 0, true),
             call => {
@@ -92,7 +92,7 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
                     .extract_if(.., |&mut change| publishes(changes[change].effect))
                     .collect::<Vec<_>>()
                 {
-                    changes[change].published = time;
+                    changes[change].published = time.min(changes[change].published);
                 }
                 continue;
             }

@@ -141,14 +141,15 @@ fn a_truncation_that_was_seen_cannot_strike_again() {
 }
 
 #[test]
-fn an_append_is_seen_at_once_when_its_log_is_shared() {
-    let found = |first: usize, size| {
-        let calls = vec![append(first, 0), append(2, 0), (3, Call::Stat { size })];
+fn an_append_is_seen_once_it_is_synced_or_its_log_is_shared() {
+    let found = |first: usize, then: Call| {
+        let calls = vec![append(first, 0), append(2, 0), (2, then), (3, Call::Stat { size: SIZE + 4 })];
         let last = [(FILLING, SIZE), (value_of(first, 0), 4), (value_of(2, 0), 4)];
         kinds_of(&history(calls, &last), Promise::default())
     };
-    assert_eq!(found(0, SIZE + 4), []);
-    assert_eq!(found(1, SIZE + 4), [Kind::TooShort]);
+    assert_eq!(found(0, Call::Open), []);
+    assert_eq!(found(0, Call::Fsync), [Kind::TooShort]);
+    assert_eq!(found(1, Call::Open), [Kind::TooShort]);
 }
 
 #[test]
