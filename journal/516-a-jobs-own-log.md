@@ -43,5 +43,6 @@ Its first 400 seeds failed five times, all in the judge. Four had a failed appen
 
 A case of [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md) caught a mistake in the first build: the rank worked out the pages to recall from the new kinds' relative offsets, as for a placed write.
 
-## The attack
-Another model attacked it as a user. 2,490 fuzzed files held, and so did snapshots, seals, removals, 30 logs of a paused node, and 12,000 lines through three takeovers and two moves. It found [A2563](bug-A2563-an-older-opening-overwrites-buffered-lines.md) and [C2564](bug-C2564-buffered-lines-undo-a-later-time.md).
+The race tester expected every append to be seen at once, and failed about one run in ten under load. It now expects that only once the other node has appended. Until then an append counts as any other buffered write.
+
+[An attack](510-an-attack-on-the-lease-on-logs.md) found [A2563](bug-A2563-an-older-opening-overwrites-buffered-lines.md) and [C2564](bug-C2564-buffered-lines-undo-a-later-time.md).

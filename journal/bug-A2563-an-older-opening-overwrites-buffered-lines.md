@@ -2,7 +2,7 @@
 
 State: mended
 
-**How it showed.** A second node opened a new log for writing, with no `O_APPEND`. The first then appended six lines. The second sought to the end and wrote there, over the third line. It needed no fault. An attack found it, 22 minutes after the lease had landed.
+**How it showed.** A second node opened a new log for writing, with no `O_APPEND`. The first then appended six lines. The second sought to the end and wrote there, over the third line. It needed no fault. [An attack](510-an-attack-on-the-lease-on-logs.md) found it.
 
 **Cause.** Only an opening recalled the lease, and that one had come before it.
 
