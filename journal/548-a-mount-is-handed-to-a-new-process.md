@@ -53,6 +53,11 @@ A development build, on three cores of a machine with a load of 55 to 90.
 For the last, a node's default fields are left out, its attributes go as postcard, and the 64 shards are encoded and decoded by several threads. Those were chosen by counting fields, about 105 for each node, and their gains were not measured one by one.
 `rankfs-differential --replace` agreed with ext4 on 7,197 calls, through 46 replacements, 27 moves and 6 takeovers.
 
+### On Linux 6.1
+The machine was so loaded that these prove little, and each ran once. Three shapes of the race tester passed, with 2 replacements and about 20 calls each. So did the cases of dirty pages and `syncfs`.
+In the case of the supervisor, the new process did not start within its minute, and the old one carried on.
+`rankfs-differential --replace` agreed on 438 calls, through 10 replacements. It needs ext4 on a loop device, and `lsm=yama` on the guest's command line. Without that, the guest's ext4 lets any user set `security.a`, which a mount refuses.
+
 ## What the first attack found
 The model that wrote the servers' half tried it from its promise, with 22 trials and about 3,000 replacements. It met no wrong answer.
 
