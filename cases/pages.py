@@ -3,6 +3,7 @@
 import contextlib, ctypes, errno, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
+from full import soon
 from keeper import keeper_of
 from known import own_mounts, small_data_pool
 from mount import READ, WRITE, libc, start, submit
@@ -967,6 +968,28 @@ def followers_undo_a_taskset(cluster, a, b):
     side_by_side(3, lambda: (not os.stat(a) for _ in itertools.count()))
     strays = count_strays()
     return not strays, f"{strays} threads may run on other cores"
+
+
+@case("B31")
+def nothing_inherits_a_pollers_cgroup(cluster, a, b):
+    """A busy program's calls make the mount start threads and its helper. Once it is at rest, all of those must be where it is."""
+    (a / "dir/sub").mkdir(parents=True)
+    walker, pid = start(lambda: any(os.path.exists(a / "dir/sub/x") for _ in itertools.count())), cluster.mounts[a].pid
+    for _ in range(20):
+        os.rename(b / "dir/sub", b / "dir/other"), [os.path.exists(a / "dir/other/x") for _ in range(100)]
+        os.rename(b / "dir/other", b / "dir/sub"), [os.path.exists(a / "dir/sub/x") for _ in range(100)]
+    walker.kill(), walker.join()
+
+    def strays(process):
+        found = []
+        for task in Path(f"/proc/{process}/task").iterdir():
+            with contextlib.suppress(OSError):
+                if "fuse-pollers" in (task / "cgroup").read_text() or os.sched_getscheduler(int(task.name)) == os.SCHED_IDLE:
+                    found.append((task / "comm").read_text().strip())
+                found += [name for child in (task / "children").read_text().split() for name in strays(child)]
+        return found
+
+    return soon(lambda: not strays(pid), 30), f"these stayed: {strays(pid)}"
 
 
 @case("B25")
