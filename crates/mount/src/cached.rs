@@ -11,7 +11,11 @@
 //! here gives None if a request needs anything more: a rank, a wait, or a workaround. It then goes the ordinary way.
 //! See journals 252 and 456.
 
-use std::{cell::RefCell, os::unix::ffi::OsStrExt};
+use std::{
+    cell::{Cell, RefCell},
+    os::unix::ffi::OsStrExt,
+    time::Duration,
+};
 
 use rankfs_client::{Read, Receipt, Value};
 use rankfs_fuse::{Encoded, FileAttr, FileHandle, INodeNo, Opcode, Request};
@@ -32,6 +36,8 @@ const SLOTS: usize = 1024;
 const MAX_UNLENT_LEVELS: usize = 64;
 /// With a list, the group's bit is its mask.
 const WRITABLE_BY_OTHERS: u16 = 0o022;
+/// The workarounds for new rights must know how lately the kernel was told the old ones.
+const NOTE_REPEATS_EVERY: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// A reader serves one mount. Sharing these would make all readers contend for the top directories'.
@@ -54,6 +60,7 @@ struct Stored {
     is_fixed: bool,
     attr: Attr,
     hiding: Hiding,
+    noted_at: Cell<rankfs_proto::Instant>,
 }
 
 fn slot_of(id: INodeNo) -> usize {
@@ -99,6 +106,7 @@ impl Shared {
                     is_fixed,
                     attr: last,
                     hiding: Hiding::default(),
+                    noted_at: clock::instant().into(),
                 };
                 if !is_fixed {
                     self.vouch_for(&mut stored, caller, is_within_a_walk)?;
@@ -316,6 +324,10 @@ impl Store {
             self.reviewed = Some(loans.review());
         }
         let stored = self.stored(mount, id, now).filter(|it| it.is_in_place || is_within_a_walk);
+        if let Some(stored) = stored.filter(|it| now > it.noted_at.get() + NOTE_REPEATS_EVERY) {
+            stored.noted_at.set(now);
+            mount.kernel.note_repeated_permissions(id);
+        }
         if cfg!(debug_assertions) {
             stored.inspect(|stored| self.compare_with_the_ordinary_way(mount, stored));
         }

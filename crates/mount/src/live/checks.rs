@@ -9,7 +9,7 @@ use std::{pin::pin, time::Duration};
 
 use rankfs_client::Read;
 use rankfs_fuse::{FileHandle, INodeNo};
-use rankfs_proto::{Attr, Caller, Core, Errno};
+use rankfs_proto::{Attr, Caller, Core, Errno, access::EXECUTE};
 use tokio::time::timeout;
 
 use super::judging::Told;
@@ -143,7 +143,22 @@ impl Call {
             kernel.note_second_walk(pid).await;
             return Ok(None);
         }
+        if kernel.may_take_old_permissions(id) && self.surely_fails_check(&attr.core).await {
+            return Err(Errno::Denied);
+        }
         Ok(Some(attr))
+    }
+
+    /// Whether the thread is in a check of this directory, which the kernel would fail if it took these attributes in.
+    async fn surely_fails_check(&self, dir: &Core) -> bool {
+        let Ok(Some(check)) = callers::Check::of(self.pid, dir.kind).await else { return false };
+        // Under an overlay the kernel may go by other ids than the thread's own.
+        !(check.is_for_an_overlays_user || check.is_an_overlays_own)
+            && check.wanted == Some(EXECUTE)
+            && check.identity_of(self.pid).is_ok_and(|it| {
+                (it.user.uid, it.user.gid) == (self.caller.uid, self.caller.gid)
+                    && !check.is_passed_by(&it, dir, EXECUTE)
+            })
     }
 
     /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.

@@ -5,6 +5,7 @@
 //!
 //! - **An older answer that it takes in late.** Only one can, because it then drops all the rest. So a look-up and
 //!   the check that follows it are enough. A walk's first directory has no look-up, and is walked twice instead.
+//!   That is not always enough, so the mount itself refuses a walk that the new rights keep out (bugs C2520 and C2521).
 //! - **A write.** Those can come without end, so the [`helper`](crate::helper) touches a file that is open.
 //! - **The notice before an [access list](super::acls).** Those pause while there is news, so they count as one late answer.
 
@@ -88,11 +89,14 @@ impl Permissions {
         self.news.iter_mut().for_each(|news| news.note_told(thread));
     }
 
+    fn note_told_again(&mut self) {
+        self.told.iter_mut().for_each(|(_, at)| *at = Instant::now());
+    }
+
     /// It can spoil a newer answer, just as one with the old rights can.
     pub fn note_notice(&mut self) {
-        let now = Instant::now();
-        self.told.iter_mut().for_each(|(_, at)| *at = now);
-        self.last_notice = Some(now);
+        self.note_told_again();
+        self.last_notice = Some(Instant::now());
     }
 
     /// For one that it always keeps.
@@ -109,6 +113,11 @@ impl Kernel {
         self.inodes.with(id, |known| known.permissions.told_others_at.is_some())
     }
 
+    /// For a reader that is still repeating a stored answer.
+    pub fn note_repeated_permissions(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.permissions.note_told_again());
+    }
+
     /// Must come before the look-up or the check of an open file is answered. Says whether that took a touch.
     pub async fn renew_permissions(&self, id: INodeNo, core: &Core) -> bool {
         let doubt = self.inodes.with(id, |known| {
@@ -123,10 +132,15 @@ impl Kernel {
         doubt.is_some()
     }
 
-    /// Whether the kernel may drop this thread's answer for an older one, and would walk again if it were told ESTALE.
-    pub async fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
+    /// Whether the kernel may drop an answer for an older one that has other rights.
+    pub fn may_take_old_permissions(&self, id: INodeNo) -> bool {
         let told_others_at = self.inodes.with(id, |known| known.permissions.told_others_at);
-        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN) && self.has_a_second_walk(pid).await
+        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN)
+    }
+
+    /// The same, and that this thread would walk again if it were told ESTALE.
+    pub async fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
+        self.may_take_old_permissions(id) && self.has_a_second_walk(pid).await
     }
 
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
