@@ -58,3 +58,6 @@ No answer was wrong in any run, nobody was evicted, and only the holders that we
 
 ## What went wrong
 I lost the first run, by stopping the daemons on the machines that had no generator to wait for. That cost 9 core-hours.
+
+## Not done
+No release was built with a profile, the holder and the client were not profiled, and no copy was cut. `kestrel` was not timed on 32 cores. On five it shows no gain, and [longer waits](bug-G2602-pauses-on-saturated-cores.md).
