@@ -9,8 +9,9 @@ import subprocess
 import time
 
 from acls import ACCESS, FRIEND, GROUP, STRANGER, setfacl, verdict
+from full import soon
 from loans import start, trips
-from rig import become, case, staged
+from rig import become, case, expected_to_fail, staged
 from widened_modes import LIBC, as_one_of_them, opens, outcome, watch
 
 EMPTY_PATH, DONT_SYNC, BASIC = 0x1000, 0x4000, 0x7FF
@@ -118,6 +119,15 @@ def a_hidden_group_changes_no_answer(cluster, a, b):
                     if seen != expected:
                         wrong.append((oct(mode), user, nth, seen, expected))
     return not wrong, f"mode, user, call, answer and a local disk's: {wrong}"
+
+
+@case("C2681")
+@expected_to_fail
+def a_stat_from_memory_shows_the_true_group(cluster, a, b):
+    make_directory(a / "dir")
+    with busy(a / "dir") as directory:
+        shown = soon(lambda: is_hidden(directory), 10)
+    return not shown, f"it showed the group {NOBODYS_GROUP}: {shown}"
 
 
 def shut_a_friend_out(a, b, turns):

@@ -57,3 +57,7 @@ A group's weight is spread over its busy cores, so on a large node a job has far
 | No pollers at all | 3.1, 3.1 | 2.8 |
 
 So the supervisor's account now charges a poller outside the cgroup for its spinning, and bars the pollers when that costs more than they save.
+
+## A second look
+A model that had not written it read the code, and ran two mounts' callers beside bursts of busy loops on three overloaded cores, twice for 25 s, in turn with `ca9f7bac`.
+The slowest call in a thousand took 20 to 24 ms, from 34 to 41, and the longest 77 to 116, from 73 to 102. No thread but a poller was ever in the group. That was a few minutes, and no full attack.

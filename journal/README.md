@@ -211,6 +211,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 498 [A shorter CI](498-a-shorter-ci.md)
 - 564 [Hiding a directory's group from the kernel](564-hiding-a-directorys-group.md)
 - 565 [Pages of attributes ahead of a scan](565-pages-of-attributes-ahead-of-a-scan.md)
+- 500 [Pollers in an idle cgroup](500-pollers-in-an-idle-cgroup.md)
+- 501 [Where the pipeline's time goes now](501-where-the-pipelines-time-goes-now.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -275,6 +277,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 476 [Attacking the goodbye at exit, and a purge's evictions](476-attacking-the-goodbye-and-the-purges-evictions.md)
 - 548 [A mount is handed to a new process](548-a-mount-is-handed-to-a-new-process.md)
 - 549 [A second look at rolling upgrades](549-a-second-look-at-rolling-upgrades.md)
+- 540 [One level for the cluster](540-one-level-for-the-cluster.md)
+- 541 [An upgrade between two real builds](541-an-upgrade-between-two-builds.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -365,6 +369,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 528 [Attacking the clients' pauses and the hints of shadows](528-attacking-the-pauses-and-the-hints.md)
 - 536 [An attack on the bookmark, and on popular files' counts](536-attacking-the-bookmark-and-popular-files.md)
 - 566 [Trying to lose data with backups](566-trying-to-lose-data-with-backups.md)
+- 502 [An attack on hidden groups](502-attack-on-hidden-groups.md)
+- 519 [An attack on looks, walks and turns](519-attacking-looks-walks-and-turns.md)
+- 542 [Attacking the replacement of mounts](542-attacking-the-replacement-of-mounts.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -861,6 +868,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | mended |
 | C2562 | [Each lock of a stride waits for the journal](bug-C2562-each-piece-of-a-stride-waits-for-the-journal.md) | mended |
 | C2564 | [A log's buffered lines undo a time that another node has set since](bug-C2564-buffered-lines-undo-a-later-time.md) | mended |
+| C2520 | [A busy directory's old mode lets a walk through](bug-C2520-an-old-mode-lets-a-walk-through.md) | mended |
+| C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | open |
+| C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | open |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
