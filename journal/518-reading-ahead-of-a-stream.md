@@ -26,9 +26,11 @@ Seconds for 1 GiB. They are single runs of development builds, on three cores of
 | Read with `O_RDWR` | 2.28 | 1.26 |
 | Write with `O_RDWR` | 2.92 | 2.21 |
 
-[The benchmarks](../docs/benchmarks.md#large-files-and-locks) have later figures.
+**The target is missed.** In [later runs](../docs/benchmarks.md#logs-streams-and-locked-pieces) on the same cores, reads reached 0.3 to 0.4 of tmpfs's rate, writes 0.4 to 0.5, and writes with `O_RDWR` 0.3. The helper's threads need spare cores, and no run has had those.
 
 **What is left.** A write with `O_RDWR` goes through the page cache. The job takes each page and copies into it, which alone takes as long as on tmpfs, and then waits for the mount to copy it out. No sound way round that was found.
 
 ## Tests
 `cases/streams.py`.
+
+Once, streams and strides ran right while their mount was replaced every second. Each replacement then held calls up for as much as 1.5 s, on overloaded cores. Why is not known.
