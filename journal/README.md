@@ -1186,6 +1186,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2600 | [A link that fills at a stroke can cost a healthy holder its rank](bug-G2600-a-link-that-fills-at-a-stroke.md) | open |
 | G2601 | [A holder's stall looked like a full link](bug-G2601-a-stall-looked-like-a-full-link.md) | mended |
 | G2640 | [Any upgrade of a mount ends its node's jobs](bug-G2640-a-mounts-upgrade-ends-its-jobs.md) | mended |
+| G2602 | [On saturated cores, pauses make the longest calls longer](bug-G2602-pauses-on-saturated-cores.md) | open |
 
 ### H. Access
 | | Bug | State |
