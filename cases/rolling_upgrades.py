@@ -79,6 +79,12 @@ class Release:
         self.stop(daemon)
         self.must("up")
 
+    def back_up(self):
+        """Whether it has. On a starved machine the load can leave the ranks no moment for a snapshot."""
+        done = self.run("backup", self.folder / "backup")
+        assert done.returncode == 0 or "gave up on the snapshot" in done.stderr, done.stderr
+        return done.returncode == 0
+
     def replace(self, mount, *options):
         """One that cannot come to rest in time carries on, as on a starved machine."""
         for _ in range(10):
@@ -129,7 +135,7 @@ def put_one_back(old, new):
     old.take_over("a"), old.take_over("s0")
     new.refuses("upgrade", "finish", saying="not every daemon is ready")
     # A backup is not yet recorded, which the old monitor could not read.
-    new.must("backup", new.folder / "backup")
+    new.back_up()
     assert not new.json("status")["backups"]
 
     def has_moved_to_it():
@@ -163,46 +169,45 @@ def finish_beside_faults(new):
 def an_upgrade_under_load_keeps_every_promise(cluster, a, b):
     (old, new), history, steps = releases(cluster), cluster.folder / "history", {}
     scale = ["--clients", 2, "--mounts", 2, "--job-scale", 2, "--seconds", 3 * PATIENCE, "--until-stdin-ends"]
-    load = old.start("chaos", "load", history, *scale, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    wait_until(lambda: len(mounts_in(history)) == 2, "the load had mounted")
-    locked, nameless = create(a / "locked"), create(a / "nameless")
-    fcntl.flock(locked, fcntl.LOCK_EX), os.write(nameless, b"kept"), os.unlink(a / "nameless")
-    wait_until(lambda: new.to_do()[:2] == ["restart_daemons", "finish"], "the first steps were shown")
+    # Its end unmounts in good order. To kill its mounts with their keepers could leave jobs that nothing ends.
+    with old.start("chaos", "load", history, *scale, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
+        wait_until(lambda: len(mounts_in(history)) == 2, "the load had mounted")
+        locked, nameless = create(a / "locked"), create(a / "nameless")
+        fcntl.flock(locked, fcntl.LOCK_EX), os.write(nameless, b"kept"), os.unlink(a / "nameless")
+        wait_until(lambda: new.to_do()[:2] == ["restart_daemons", "finish"], "the first steps were shown")
 
-    steps["daemons"] = time.monotonic()
-    for daemon in MONITORS + SERVERS:
-        new.take_over(daemon)
-        old.must("status"), old.to_do(), new.must("status")
-    old.refuses("upgrade", "finish", saying="the daemons' release")
-    steps["back"] = time.monotonic()
-    put_one_back(old, new)
-    (early := cluster.folder / "early").mkdir()
-    new.refuses("mount", early, saying="rankfs upgrade finish")
-    new.refuses("mount", "--replace", a, saying="rankfs upgrade finish")
+        steps["daemons"] = time.monotonic()
+        for daemon in MONITORS + SERVERS:
+            new.take_over(daemon)
+            old.must("status"), old.to_do(), new.must("status")
+        old.refuses("upgrade", "finish", saying="the daemons' release")
+        steps["back"] = time.monotonic()
+        put_one_back(old, new)
+        (early := cluster.folder / "early").mkdir()
+        new.refuses("mount", early, saying="rankfs upgrade finish")
+        new.refuses("mount", "--replace", a, saying="rankfs upgrade finish")
 
-    steps["finish and kills"] = time.monotonic()
-    finish_beside_faults(new)
-    new.must("upgrade", "prepare", "a")
-    steps["old mounts"] = time.monotonic()
-    new.must("backup", cluster.folder / "backup")
-    wait_until(lambda: new.json("status")["backups"], "the backup was recorded")
-    old.must("status")
-    old.refuses("server", "--name", "late", "--listen", "127.0.0.1:0", saying="has been upgraded")
-    old.refuses("mon", "--name", "c", "--listen", "127.0.0.1:0", saying="has been upgraded")
-    old.refuses("repair", "--yes", saying="has been upgraded")
-    old.refuses("check", saying="rankfs: the cluster has been upgraded")
+        steps["finish and kills"] = time.monotonic()
+        finish_beside_faults(new)
+        new.must("upgrade", "prepare", "a")
+        steps["old mounts"] = time.monotonic()
+        new.back_up()
+        old.must("status")
+        old.refuses("server", "--name", "late", "--listen", "127.0.0.1:0", saying="has been upgraded")
+        old.refuses("mon", "--name", "c", "--listen", "127.0.0.1:0", saying="has been upgraded")
+        old.refuses("repair", "--yes", saying="has been upgraded")
+        old.refuses("check", saying="rankfs: the cluster has been upgraded")
 
-    steps["mounts"] = time.monotonic()
-    wait_until(lambda: "replace_mounts" in new.to_do(), "the old mounts were shown")
-    for mount in mounts_in(cluster.folder):
-        new.replace(mount, "--within", 20)
-    wait_until(lambda: new.to_do() == ["restart_programs"], "only the load's programs were left")
-    assert os.pread(nameless, 9, 0) == b"kept"
-    assert fails(fcntl.flock, create(b / "locked"), fcntl.LOCK_EX | fcntl.LOCK_NB), "a lock was lost"
-    new.must("upgrade", "prepare", "a")
-
-    load.stdin.close()
-    assert load.wait(PATIENCE) == 0
+        steps["mounts"] = time.monotonic()
+        wait_until(lambda: "replace_mounts" in new.to_do(), "the old mounts were shown")
+        for mount in mounts_in(cluster.folder):
+            new.replace(mount, "--within", 20)
+        wait_until(lambda: new.to_do() == ["restart_programs"], "only the load's programs were left")
+        assert os.pread(nameless, 9, 0) == b"kept"
+        assert fails(fcntl.flock, create(b / "locked"), fcntl.LOCK_EX | fcntl.LOCK_NB), "a lock was lost"
+        new.must("upgrade", "prepare", "a")
+    assert load.returncode == 0
+    wait_until(lambda: new.json("status")["backups"] or new.back_up(), "a backup was made")
     for daemon in MONITORS + SERVERS:
         new.stop(daemon, signal.SIGKILL)
     new.must("up"), new.must("chaos", "audit", history), new.must("check")
@@ -222,8 +227,11 @@ def a_finished_upgrade_is_undone_by_a_restore(cluster, a, b):
     (old, new), contents, backup = releases(cluster), os.urandom(200_000), cluster.folder / "backup"
     (a / "kept").write_bytes(contents), sync(a / "kept")
     cluster.unmount(), old.must("down"), new.must("up"), new.must("backup", backup)
+    assert not new.json("status")["backups"]
     wait_until(lambda: new.run("upgrade", "finish").returncode == 0, "the upgrade was finished")
-    new.must("fs", "mkdir", ":/later"), new.must("backup", cluster.folder / "too new"), new.must("down")
+    new.must("fs", "mkdir", ":/later"), new.must("backup", cluster.folder / "too new")
+    wait_until(lambda: new.json("status")["backups"], "the backup was recorded")
+    new.must("down")
     old.refuses("up", saying="has been upgraded"), old.must("down")
     old.refuses("restore", cluster.folder / "too new", saying="another version")
     old.must("restore", backup), old.must("up"), old.must("check")

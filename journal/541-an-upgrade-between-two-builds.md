@@ -15,6 +15,9 @@ A second case restores, with the old build, a backup that the new one made befor
 
 CI judges no wait, since it runs beside other cases. Its store is in memory and its load keeps to six cores: a first try wrote 3.2 GB to the disk that those share.
 
+It passed four runs on three starved cores. In a fifth, with five clusters on those cores and daemons that were not optimised, a backup gave up on its snapshot after 90 s.
+So a backup may now give up under the load, and is then made after it. The second case has no load, and checks strictly what is recorded at each level.
+
 ## Building the old release
 | Option | |
 |---|---|
@@ -22,7 +25,7 @@ CI judges no wait, since it runs beside other cases. Its store is in memory and 
 | Hard links to the dependencies | Cargo rewrites its fingerprints in place |
 | A copy of the dependencies | Chosen. It is 650 MB, and only two of them are built again, for their features |
 
-With every crate of ours optimised, that took 32 minutes of processor time on a crowded machine. Those that no daemon runs are now built plainly.
+With every crate of ours optimised, that took 32 minutes of processor time on a crowded machine. Those that no daemon runs are now built plainly, which leaves 24.
 The pinned build is judged in every later run, so a wrong answer in it could never be mended. The pin therefore waited for the mend of A2563.
 
 ## Moving a rank
