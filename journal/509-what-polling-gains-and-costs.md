@@ -32,6 +32,16 @@ Mean microseconds of 2,000 calls, one run each, and two with all on. Here the un
 These are single runs, and the host withheld a sixth of the cores' time during them, so the waits may be its doing. But they led to a fault in the rule. A poller that has yielded its core is not woken by a request, which then waits for a time slice. That only halved its credit, and each request that it found earned one back.
 Now one yield of 0.2 ms or more ends the credit, and the next waits sleep, 250 for each millisecond lost. The gap is taken round the yield alone, since a thread's own commit can be as long. The last two rows were not run again.
 
+With that rule, one rank and its generator on four cores gave these, in three runs each. So polling costs a lightly loaded holder up to half a core, and little once cores are short.
+
+| Offered a second | Median wait, ms: polling; none | 99th percentile | The holder's processor seconds in 5 s |
+|---|---|---|---|
+| 2,000 | 0.45, 0.46, 0.49; 0.54, 0.60, 0.58 | 1.6, 1.5, 1.7; 1.8, 2.1, 2.0 | 5.3, 5.2, 3.8; 2.5, 3.1, 3.0 |
+| 10,000 | 0.80, 0.75, 1.02; 0.77, 0.73, 1.38 | 5.2, 5.8, 6.9; 5.1, 4.9, 9.2 | 8.5, 8.3, 8.7; 8.2, 8.0, 8.9 |
+
+**The rule may be too quick.** In the same runs, with three cores for the mount and its job, the first 500 makes took 1.1 to 1.3 ms and the next 5,000 took 0.87. One run of 500 renames took twice as long as the others. A poller that sits out hundreds of waits after one long yield would explain both, but that was not traced, and the rule has no switch.
+With 64 jobs on three cores, making a file was 8% slower than at `bec01b4e`, in all three runs by 2 to 11%. So the loss that 493 saw may well be real. Its cause was not found.
+
 ## A rename's paths
 Each check of a directory read the caller's paths on another thread: four times for a rename in its working directory, and twice more for each level. They are needed only to take back a lent directory of that name.
 
