@@ -39,4 +39,4 @@ That is four messages' layouts for one round trip, in a call that also waits for
 
 ## Tests
 `models/src/callers.rs` has the rule, five kinds of copy that the rank does not see being read, and eight new flaws. `sim/tests/sim/looks.rs` kills a program with its change on the way and looks in each way, and notices four planted breaches. Its control shows that with no look the change is made unasked.
-A look under a predecessor is only in the model. Six older scripts in `callers.rs` staged the question by sending a change and nothing else. They now have another client look first, and assert what they did.
+A look under a predecessor is only in the model. Seven older scripts in `callers.rs` staged the question by sending a change and nothing else. They now have another client look first, and assert what they did.

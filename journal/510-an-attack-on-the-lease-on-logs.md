@@ -1,7 +1,7 @@
 # 510. An attack on the lease on logs
 
 A tester (a model) who wrote none of it attacked [the lease on a job's log](516-a-jobs-own-log.md) from its documents, on real processes with two mounts, two ranks and the local store.
-That took about 10 minutes of the clock, in two sittings, and not the 30 that were planned. The second also tried the locks that are taken ahead, and reading ahead of a stream.
+That took about 7 minutes of the clock, in two sittings, and not the 30 that were planned. The second also tried the locks that are taken ahead, and reading ahead of a stream.
 
 The main tool made the same random calls on a log and on a file in tmpfs, and compared every result: appends through up to several descriptors on both nodes, `RWF_APPEND`, placed writes, truncations, `fallocate`, mappings, and renames and links across ranks by either node.
 
