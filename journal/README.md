@@ -1187,6 +1187,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2601 | [A holder's stall looked like a full link](bug-G2601-a-stall-looked-like-a-full-link.md) | mended |
 | G2640 | [Any upgrade of a mount ends its node's jobs](bug-G2640-a-mounts-upgrade-ends-its-jobs.md) | mended |
 | G2602 | [On saturated cores, pauses make the longest calls longer](bug-G2602-pauses-on-saturated-cores.md) | open |
+| G2682 | [A popular file's count lags after its rank has committed a link](bug-G2682-a-count-lags-after-its-commit.md) | mended |
 
 ### H. Access
 | | Bug | State |

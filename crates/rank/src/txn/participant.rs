@@ -246,7 +246,7 @@ impl Transactions {
         &mut self,
         (cx, coherence): (&mut Context, &mut Coherence),
         txn: TxnId,
-        Prepared { share: Share { part, tombstones }, locks, acknowledged_durably, .. }: &Prepared,
+        Prepared { share: Share { part, tombstones }, locks, .. }: &Prepared,
         is_covered: bool,
     ) -> Progress<()> {
         let mut edits = Edits::from_iter([Edit::Finish { txn }, Edit::Inodes { added: part.inodes_added }]);
@@ -256,9 +256,6 @@ impl Transactions {
             edits.retain(|edit| !matches!(edit, Edit::Quota(QuotaEdit::Charge(_))));
         }
         edits.extend((!tombstones.is_empty()).then_some(Edit::Departure(cx.now.wall)));
-        if *acknowledged_durably {
-            coherence.keep_former_counts(&mut cx.db, part);
-        }
         let seq = cx.db.commit(rows, tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
         for &lock @ (resource, mode) in locks {
             let author = (is_covered && mode == Mode::Adjusting).then(|| early::author_of(part));

@@ -176,6 +176,8 @@ fn seeds_that_found_bugs_pass() {
     ]) {
         run_one(seed, Jobs::Mixed, Trace::OFF).map(drop).unwrap();
     }
+    let count_that_lagged_after_its_commit = 49;
+    run_one(count_that_lagged_after_its_commit, Jobs::Leases, Trace::OFF).map(drop).unwrap();
     let write_across_ranks_replied_with_an_old_mtime = 2_006_770;
     run_one(write_across_ranks_replied_with_an_old_mtime, Jobs::StoreLimits, Trace::OFF).map(drop).unwrap();
     let deposed_as_deaf_by_a_monitor_that_had_not_spoken = 85_118_659;
