@@ -35,7 +35,18 @@ At first that was all. But clients dial their spare connections 4 to 8 s after t
 ## Waits
 `the_pipeline_goes_through_an_upgrade` runs `examples/variant-calling` on RADOS, with two ranks and two mounts. Four probes, one for each mount and rank, make, write, read, remove and sync files meanwhile.
 
-One run had Ceph, the daemons and three jobs on three cores, of a machine whose load was over 150. The steps are told apart by the monitors' logs, to within a few seconds.
+Two runs had a quiet machine of 32 AMD EPYC cores, and release builds of `751a547e` and `0a4732cf` without link-time optimisation. In both, all 1,279 variants were the disk's, and none of the probes' 57,000 calls failed.
+
+| During | The probes' longest call, in s |
+|---|---|
+| The start | 0.038, 0.029 |
+| The monitors' turns | 0.019, 0.016 |
+| The servers' turns | 0.067, 0.078 |
+| `finish` | 0.011, 0.011 |
+| Both replacements | 0.071, 0.075 |
+| The rest | 0.019, 0.022 |
+
+An earlier run had Ceph, the daemons and three jobs on three cores, of a machine whose load was over 150. The steps are told apart by the monitors' logs, to within a few seconds.
 
 | During | Calls | The longest, in s |
 |---|---|---|
