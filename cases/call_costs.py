@@ -16,7 +16,7 @@ import time
 
 from acls import setfacl
 from loans import STRANGER, lend
-from rig import become, case, fails, on
+from rig import become, case, expected_to_fail, fails, on
 from widened_modes import without_kernel_lists
 
 CALLS = 40
@@ -184,6 +184,7 @@ def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
 
 
 @case("C2542")
+@expected_to_fail
 def a_jobs_own_open_directory_costs_about_a_look_a_trip(cluster, a, b):
     """`tar -C` keeps one open that it never lists, and so could lock at any time."""
     folder, opened = others_software(a), []

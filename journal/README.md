@@ -865,12 +865,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | open |
 | C2445 | [A loop device cannot read from a mount in a private PID namespace](bug-C2445-a-loop-device-fails-in-a-pod.md) | mended |
 | C2446 | [`..` is old if the mount cannot start its helper](bug-C2446-dot-dot-is-old-without-a-helper.md) | mended |
-| C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | mended |
+| C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | open |
 | C2562 | [Each lock of a stride waits for the journal](bug-C2562-each-piece-of-a-stride-waits-for-the-journal.md) | mended |
 | C2564 | [A log's buffered lines undo a time that another node has set since](bug-C2564-buffered-lines-undo-a-later-time.md) | mended |
 | C2520 | [A busy directory's old mode lets a walk through](bug-C2520-an-old-mode-lets-a-walk-through.md) | mended |
 | C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | open |
 | C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | open |
+| C2683 | [A remount says "busy" though no file is open](bug-C2683-a-remount-is-busy.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -1300,4 +1301,5 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I2206 | [The race tester fails rankfs for a page that Linux clears](bug-I2206-the-race-tester-blames-a-page-that-linux-clears.md) | mended |
 | I2207 | [A13's case fails if a reply is not early](bug-I2207-a-case-counts-on-early-replies.md) | mended |
 | I2444 | [The cases that imitate an older kernel run as on a new one](bug-I2444-cases-of-older-kernels-run-as-on-a-new-one.md) | mended |
-| I2680 | [Three cases that failed once each, under load](bug-I2680-three-cases-that-failed-under-load.md) | open for the remount. The other two are mended from reading, and were not reproduced |
+| I2680 | [Three cases that failed once each, under load](bug-I2680-three-cases-that-failed-under-load.md) | mended. The first two were mended from reading, and not reproduced |
+| I2684 | [A seed in which a stale error spoils an opening](bug-I2684-a-seed-with-a-spoilt-opening.md) | open |

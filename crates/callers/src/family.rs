@@ -20,13 +20,9 @@ use super::{
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
 const MAX_KEPT: usize = 256;
-const INFO_BYTES: usize = 512;
 const FEW_DESCRIPTORS: usize = 64;
 /// A shell's children have room for this many, since it keeps a descriptor at the top.
 const SMALL_TABLE: usize = 256;
-
-/// The files in `fdinfo` of the descriptors that are looked at again and again.
-static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
 
 pub fn threads(pid: u32) -> Known<Vec<u32>> {
     numbers_in(pid, "task")
@@ -88,16 +84,6 @@ impl Descriptor {
         Ok(format!("fdinfo/{}", self.number.ok_or(Unknown::Hidden)?))
     }
 
-    /// Whether it surely leads to this inode, and has no lock of any kind. It is one read of a file that an earlier [`Look`]
-    /// has left open, which never blocks.
-    pub fn is_seen_unlocked(self, ino: u64) -> bool {
-        let (file, mut bytes) = (KEPT.lock().get(&self).cloned(), [0; INFO_BYTES]);
-        let length =
-            file.and_then(|file| file.read_at(&mut bytes, 0).ok()).filter(|&length| length < INFO_BYTES);
-        let info = length.and_then(|length| str::from_utf8(&bytes[..length]).ok());
-        info.is_some_and(|info| ino_in(info) == Some(ino) && !info.contains("lock:"))
-    }
-
     /// Empty if it has been closed.
     fn info(self) -> Known<String> {
         read(self.pid, &self.file()?)
@@ -106,10 +92,11 @@ impl Descriptor {
     /// The same, for one that is read again and again. Opening its file costs several times as much as reading that, so
     /// the file is kept. It shows whatever has this number at the time, and fails once the process has gone.
     fn info_again(self) -> Known<String> {
+        static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
         let known = KEPT.lock().get(&self).cloned();
         let open = || File::open(path(self.pid, &self.file().ok()?)).ok().map(Arc::new);
         let Some(file) = known.clone().or_else(open) else { return self.info() };
-        let mut bytes = [0; INFO_BYTES];
+        let mut bytes = [0; 512];
         let Some(length) = file.read_at(&mut bytes, 0).ok().filter(|&length| length < bytes.len()) else {
             KEPT.lock().remove(&self);
             return self.info();

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
-use rankfs_proto::{Attr, Core, Kind};
+use rankfs_proto::{Attr, Core, Counts, Kind};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -149,7 +149,9 @@ impl Kernel {
             known.attr.core = core.clone();
             known.permissions.offer(&core);
             known.permissions.note_told(pid);
-            Some(known.attr.clone())
+            // They may never have been known. The kernel takes no links for a removal, and then refuses a remount.
+            let counts = Counts { links: known.attr.counts.links.max(1), ..known.attr.counts };
+            Some(Attr { counts, ..known.attr.clone() })
         })
     }
 
@@ -224,4 +226,11 @@ fn after_one_check_has_waited_in_vain_the_next_does_not_wait() {
     let (kernel, began) = (kernel(), Instant::now());
     kernel.note_wait_in_vain();
     assert!(!kernel.is_time_to_ask(INodeNo::ROOT) || began.elapsed() >= ASK_EVERY);
+}
+
+#[test]
+fn a_check_never_says_that_a_directory_has_no_links() {
+    let kernel = Kernel::new(rankfs_proto::Handle::ROOT, "/".into());
+    let told = kernel.answer_check(INodeNo::ROOT, 7, Core::new(Kind::Directory, 0o755));
+    assert_eq!(told.map(|attr| attr.counts.links), Some(1));
 }

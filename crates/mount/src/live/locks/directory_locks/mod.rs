@@ -223,23 +223,15 @@ impl Shared {
         );
     }
 
-    /// Whether the caller's own job has a directory open that is watched, and that a glance does not show to be unlocked.
-    /// Other jobs' must not slow it down (bug H34).
+    /// Whether the caller's own job has a directory open that is watched. Other jobs' must not slow it down (bug H34).
     pub fn may_have_locked_a_directory(&self, caller: &Caller) -> bool {
-        self.directory_locks.may_have_any()
-            && !self
-                .jobs
-                .look_at(caller.thread.0, caller.uid)
-                .is_ok_and(|it| self.watched_in_doubt(&it).is_empty())
-    }
-
-    fn watched_in_doubt(&self, caller: &Process) -> Vec<Arc<Watched>> {
-        let mut watched = self.directory_locks.watched_for(caller);
-        watched.retain(|it| {
-            let (descriptors, shown) = (it.descriptors.lock().clone(), self.kernel.id(it.dir.ino));
-            descriptors.is_empty() || !descriptors.iter().all(|it| it.is_seen_unlocked(shown.0))
-        });
-        watched
+        let locks = &self.directory_locks;
+        locks.may_have_any()
+            && !self.jobs.look_at(caller.thread.0, caller.uid).is_ok_and(|caller| {
+                let entries = locks.watchlist.entries.lock();
+                let has_none = |it| entries.range((it, 0)..(it, usize::MAX)).next().is_none();
+                caller.ties_above().map(Heading::Opener).all(has_none)
+            })
     }
 }
 
@@ -361,7 +353,7 @@ impl Call {
         let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
             return Ok(());
         };
-        let mut watched = self.mount.watched_in_doubt(&caller);
+        let mut watched = self.mount.directory_locks.watched_for(&caller);
         self.pass_over_own_listings(&mut watched).await;
         let (mut refused, mark) = (None, new_mark());
         loop {
