@@ -44,9 +44,9 @@ These verdicts come from reading each change. No mend was taken out to see its t
 
 | Test | As strict? | Why |
 |---|---|---|
-| A213's case, now `cases/refusals.py` | Stricter | The old one passed if the input was left or a sync succeeded, and was expected to fail. The new ones want the wait, the input and a word in `status`, and after a mend the exact bytes |
+| A213's case, now `cases/contents/refusals.py` | Stricter | The old one passed if the input was left or a sync succeeded, and was expected to fail. The new ones want the wait, the input and a word in `status`, and after a mend the exact bytes |
 | `the_library_finds_holes_too` | Yes | It still wants exact offsets. 512 in place of 4 is the new rule |
-| The differential's `same_holes` | Stricter on holes, **looser on `st_blocks`** | Holes must now be whole sectors. But the lower bound fell from the bytes shown as data to those that are not zero, so written zeros that `st_blocks` leaves out now pass. The upper bound grew by up to two sectors for each run of data. `cases/holes.py` still wants exact counts in its own files |
+| The differential's `same_holes` | Stricter on holes, **looser on `st_blocks`** | Holes must now be whole sectors. But the lower bound fell from the bytes shown as data to those that are not zero, so written zeros that `st_blocks` leaves out now pass. The upper bound grew by up to two sectors for each run of data. `cases/contents/holes.py` still wants exact counts in its own files |
 | `a_mount_shows_only_writes_that_will_land` | Stricter for two endings, **looser for the unlock** | It adds a second mount, a refused write and the landing. The old unlock was the first call to meet the full store. The new one follows a failed `fsync`, and no test on real processes was found for an unlock that has not been told. Staged once by hand, such an unlock waited, kept its lock, and passed on every byte once there was room, as documented |
 | `a_sealed_opening_shows_neither...` | Yes | One exact result has replaced another, and the rest is unchanged. Like the old one, it never reads the file after the seal is removed. That matters more now that the forged bytes are held for a while: nothing here shows that they never land |
 | The race tester's `pread` | **Looser** | EINTR used to fail a round. It is now repeated with no limit and no count, also in shapes that truncate nothing, where the documents allow none. The bytes are judged as before. It should be counted, and allowed only beside a truncation |

@@ -28,7 +28,7 @@ without its bytes meanwhile ([B40](bug-B40-a-refused-write-vanishes-before-its-e
 - New writes are refused only for the rank that has held bytes. For the whole client, one dead rank could have kept a hold alive, and all writes failing, after room was back.
 
 ## How it was checked
-The simulator's judge no longer lets a refusal excuse a lost byte, and catches the breach `FullStoreDropsBytes`. `cases/full.py` stages the rest on mounts, with a pool that has room above the margin but not for the write.
+The simulator's judge no longer lets a refusal excuse a lost byte, and catches the breach `FullStoreDropsBytes`. `cases/store/full.py` stages the rest on mounts, with a pool that has room above the margin but not for the write.
 
 A run of `rankfs chaos` on RADOS, with four full pools and 42 killed holders, then failed its judge of names twice: a small file's new contents showed after their `close` had given ENOSPC. That is now the rule, so the load
 records such a close apart, and the judge lets it land later. A second run broke only the limit on bystanders' waits, as the first had too, on a machine with a load of 116.

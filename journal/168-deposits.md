@@ -71,7 +71,7 @@ Receipts are now checked by the job that writes, off the rank's thread and only 
 `--jobs order` makes each worker of the simulator a job, and kills holders and clients together. Its judge holds each step to the order as it is answered, and again by the fates: no step survives a lost one before it, and no deposited change is lost.
 `UnorderedSteps` and `UnreadDeposits` are noticed by seed 0. `UnclosedDeposits` is noticed by a script, and was by one seed in 300. The runs of file contents alone did not notice `UnreadDeposits` in 600 seeds, which is why that workload was added.
 Seeds 3,000 to 4,499 of it pass. Of 1,000 to 2,999, before the mend above, only 1275 failed.
-The 18 cases in `cases/order.py` that end with a loss of power all fail on `44879182`, and all fail with `UnreadDeposits` planted.
+The 18 cases in `cases/names/order.py` that end with a loss of power all fail on `44879182`, and all fail with `UnreadDeposits` planted.
 
 ## Review
 Somebody who had not written it read it and attacked it for about 25 minutes, on real processes. Ten of those were lost to a staging that blocked on its own paused mount.

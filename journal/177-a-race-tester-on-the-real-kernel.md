@@ -9,7 +9,7 @@ So each was found by a script that somebody wrote for a suspicion, and each mend
 |---|---|
 | A model of the kernel in `crates/models` | It holds only what we already know of the kernel, and the kernels differ |
 | fsx on two mounts | It has one process and compares with a copy in memory, so it cannot overlap two calls |
-| One script for each shape, with a check of its own | That is `cases/pages.py`. Each check sees one symptom |
+| One script for each shape, with a check of its own | That is `cases/mappings/pages.py`. Each check sees one symptom |
 | A search for a linear order, as in `crates/chaos` | Writes are not atomic even on a local disk, and close-to-open has no one order |
 | **A judge for each byte by itself** | Chosen. It needs no search, so it keeps up with the workers |
 

@@ -3,7 +3,7 @@
 **Question.** Does a site that moves in with stock tools, or out again, lose anything or open anything? This was tried by someone who wrote none of the access lists, holes or inode numbers.
 
 ## Method
-`cases/round_trips.py` makes a tree on ext4 with:
+`cases/names/round_trips.py` makes a tree on ext4 with:
 
 - access lists, one with 400 users and one with an empty mask, default lists, and files that are older than their directory's default list;
 - extended attributes that are empty, binary or 2,000 bytes long, also on files that their owner cannot write;

@@ -24,7 +24,7 @@ The three calls cannot be killed while they wait, unless the mount's process is.
 A mount without a loop device still waits at each change.
 
 ## Tests
-`cases/syncs.py` passes on 6.1, 6.12 and 7.3, but for A323. Its first case was wrong at first: it stopped every daemon and then wrote, and a write asks its rank once the cache lease has lapsed, so it failed on a slow guest.
+`cases/contents/syncs.py` passes on 6.1, 6.12 and 7.3, but for A323. Its first case was wrong at first: it stopped every daemon and then wrote, and a write asks its rank once the cache lease has lapsed, so it failed on a slow guest.
 It now stalls the journal for the write. It has limits of time, so CI does not run it on 6.1, and it was not run there on `44879182`.
 
 On 6.1, emulated and at a load of 45 to 80, three runs each: `seq 1000000 > f` took 2.3, 3.6 and 2.7 s by default, and 2.9, 9.0 and 1.2 with `-o async`. `tar -x` of 179 names took 30, 31 and 25 s, against 24, 26 and 11.

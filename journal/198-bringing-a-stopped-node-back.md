@@ -14,7 +14,7 @@ A mount that has lost something stops, and must not come back under a living scr
 | A mount that does not answer in 10 s is left alone | It has lost nothing |
 
 ## What a real Slurm showed
-`cases/slurm.py` runs Slurm 22.05 on one machine. The first two versions of the script failed there.
+`cases/tools/slurm.py` runs Slurm 22.05 on one machine. The first two versions of the script failed there.
 - It logged with `logger`, which fails without syslog, and so it never reached the drain.
 - It cancelled a job whose requeueing failed. But the epilog had just requeued that job, and Slurm refuses that twice. It now cancels only a job that still runs.
 

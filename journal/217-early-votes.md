@@ -49,4 +49,4 @@ Renames should have gained more. This test moves one file to and fro, so each pr
 
 ## Review
 [Journal 216](216-carrying-earlier-steps.md#review) has the attack, in which about half of the rounds linked and renamed past a stalled participant. All that had been answered was there afterwards, and `rankfs check` found nothing.
-`cases/lost_shares.py` keeps two such cases. Both fail with `ForgottenShares` planted.
+`cases/failures/lost_shares.py` keeps two such cases. Both fail with `ForgottenShares` planted.

@@ -47,7 +47,7 @@ Snakemake ended 1.8 s after its last job, so no long timer of its own was in tha
 **A flush of a read-only opening stays.** Closing any descriptor of a file ends its process's `fcntl` locks, also those taken later through another, and only the flush tells of that.
 
 ## Tests
-`cases/loans.py` takes twelve ways into a lent directory, stops the mount, and changes that directory from another node. In the simulator every read from a cache now goes through loans, and the breaches `UnrecalledLoans` and `EndlessLoans` are caught.
+`cases/names/loans.py` takes twelve ways into a lent directory, stops the mount, and changes that directory from another node. In the simulator every read from a cache now goes through loans, and the breaches `UnrecalledLoans` and `EndlessLoans` are caught.
 
 With rank 0 stopped, H38's case once waited 0.4 s against its limit of 0.25, at a load of about 100. Each name whose lease had lapsed was then recalled at once. The mount now first asks for it, for 20 ms at most.
 

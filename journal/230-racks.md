@@ -25,7 +25,7 @@ and the warning is only for those that stop jobs, with three racks or more.
 
 **Not covered.** A monitor that is down has no known rack, and counts as lost with any. Ceph's failure domain is not checked.
 
-**Tests.** `racks.rs` among the monitors' tests, `cases/racks.py`, `rankfs-sim run N --jobs racks`, and chaos's `silent-rack`.
+**Tests.** `racks.rs` among the monitors' tests, `cases/failures/racks.py`, `rankfs-sim run N --jobs racks`, and chaos's `silent-rack`.
 
 **Review.** A non-author spent 29 minutes on this, [231](231-judging-by-service.md) and [232](232-intents-for-sweeps-only.md), on real processes. On RADOS six silent racks, each with an OSD and a writing node, cost live jobs 1.4 to 3.1 s.
 In nine random, partly labelled layouts, `status` called the chosen rack harmless, its silence cost 2.8 s at most, and no standby kept moving. A store and a backup with map 5 opened. A partly labelled cluster is healthy.

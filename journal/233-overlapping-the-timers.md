@@ -38,7 +38,7 @@ The first script did not notice its planted breach, `UnheededFences`. The standb
 300 seeds each of `racks`, `zombies`, `leases` and `store-limits` passed.
 
 ## Review
-A non-author read this, [236](236-spare-connections-and-map-updates.md) and [237](237-bounding-the-replay.md), and attacked them on real processes for 23 minutes, at a load near 150 (`cases/takeovers.py`, an optimised build).
+A non-author read this, [236](236-spare-connections-and-map-updates.md) and [237](237-bounding-the-replay.md), and attacked them on real processes for 23 minutes, at a load near 150 (`cases/failures/takeovers.py`, an optimised build).
 One mount changed names and appended to a log, and four readers on another checked each answer. There were 42 faults on each store: a holder that was deposed unawares together with the reader, on Ceph also cut from one OSD,
 and a silent holder alone, with a monitor, with a standby, with the reader, and after the spare connections had been cut. None of 572,000 reads was stale. A change waited 1.8 s at most, or 2.2 if the standby was silent too.
 

@@ -40,7 +40,7 @@ A third of the simulator's seeds now count two sessions as a crowd. It catches `
 
 ## Review
 See [journal 226](226-readers.md#review) for the runs, and for [A520](bug-A520-a-file-shown-by-a-reader-is-purged.md). No test on real processes had ever had a crowd, so `crowded_from` is now a setting, and chaos uses it.
-Three cases in `cases/crowds.py` are new. A node that took a lock late in a rest outlived a pause of 38 s, and lost the lock 45 and 46 s into the next. One that died in its rest held up a seal for 62 s, and none of eight others was evicted.
+Three cases in `cases/failures/crowds.py` are new. A node that took a lock late in a rest outlived a pause of 38 s, and lost the lock 45 and 46 s into the next. One that died in its rest held up a seal for 62 s, and none of eight others was evicted.
 That case first expected a purge to evict it, and failed. But [a purge waits ten minutes](195-evicting-for-somebodys-sake.md) for any dead node, unless the store needs the room.
 
 A second test now takes 50,000 resting sessions through two purges. None lost its connection, so the one such loss at 48,000 in an older build was neither seen again nor traced. The longest turn took 2.6 ms at the first level of optimisation.

@@ -26,7 +26,7 @@ sessions, if it has 500 and twice as many (`monitor/src/plan/follow.rs`). Sessio
 
 ## Review
 Somebody who had not written it attacked this for 26 minutes, together with journals 265 to 267 and [G29](README.md#bugs)'s deposits, and found nothing.
-- A node with a mapping, a running program and a lock fell silent with the holder, and woke 50 ms after the successor had served a name. All three held, in 15 takeovers (`cases/late_nodes.py`).
+- A node with a mapping, a running program and a lock fell silent with the holder, and woke 50 ms after the successor had served a name. All three held, in 15 takeovers (`cases/failures/late_nodes.py`).
 - An appellant's names were all there after 45 s, and none came back once removed. So it was when it returned just then. When the successor was killed just then, others waited 92 s.
 - Each of Ceph's three monitors in turn stood still for 2.5 s in every 3.2, and then all for 25 s. No job waited over 0.33 s, no rank moved, and the cluster went down and came up again.
 - An outside check with zombies and pauses (81,000 calls) had no finding. `chaos --starved` with silent racks and limps broke only the bound on a bystander's wait, at a load of over 280.

@@ -39,7 +39,7 @@ That costs one create and one deletion for each checkpoint or step of a compacti
 **Names from rubble.** Sixteen bad bytes leave most of a frame legible. What looks like a row there is used for the report, and never stored.
 
 ## Figures
-`cases/repairs.py` has 850 paths on two ranks. Paths lost:
+`cases/repair/repairs.py` has 850 paths on two ranks. Paths lost:
 
 | Object | 16 bytes flipped | Cut short | Missing, or unreadable |
 |---|---|---|---|

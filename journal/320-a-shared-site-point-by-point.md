@@ -71,7 +71,7 @@ So usage is exactly the sum of the inodes that are charged, which `check` verifi
 The run of chaos was `--quotas --store rados --seconds 60 --job-scale 10 --seed 1 --starved`, of `5a48fb40`, with Ceph on the same three cores of a loaded machine. Its only complaint was of 16 slow calls by bystanders, of 975 ms at most.
 
 ## Repair
-`cases/large_repairs.py`, with `5a48fb40` on three busy cores. A third of the packs, 30 blocks and every table were damaged at once.
+`cases/repair/large_repairs.py`, with `5a48fb40` on three busy cores. A third of the packs, 30 blocks and every table were damaged at once.
 The repair took 3.0 s on the local store and 5.6 s on RADOS. It listed the 4,932 and 3,528 paths that were lost, and `check` and a backup then passed.
 
 On RADOS, a journal with 16 flipped bytes lost 1 path, one that was cut short 2, and a missing one 15, as on the local store.

@@ -39,9 +39,9 @@ With cores of its own, that seed passed 38 more rounds on 6.1. It passed 7 on 6.
 | Point | Verdict | Figure, and for a miss its cause and attempts |
 |---|---|---|
 | The scripts of the twelve faults that a new site met pass | Holds | 12 of 12 at `42863bf4`. Ceph 20's key is a made-up one, and Ceph 20 itself was never run |
-| CI opens the fixtures, reads them back and runs `check` | Holds | `cases/upgrades.py` |
+| CI opens the fixtures, reads them back and runs `check` | Holds | `cases/upgrades/upgrades.py` |
 | 200,000 files are imported ten times as fast as by `rsync`, through kills | Holds in two parts | 245,689 names at 32 and 40 times a sample of `rsync` ([199](199-what-these-mends-cost.md)). The kills and the comparison are in a case with a small tree. No one run had both |
 | pjdfstest passes whole | Holds | 8,798 of 8,798 at `48f4c1a1` |
 | xfstests' access lists | Holds | All 12 that apply ([186](186-where-an-access-list-lives.md)); not run again |
-| The differential test covers lists, holes and access times, and a changed list counts at once | Holds | `crates/differential` and `cases/acls.py`, both in CI |
+| The differential test covers lists, holes and access times, and a changed list counts at once | Holds | `crates/differential` and `cases/rights/acls.py`, both in CI |
 | A non-author has moved a tree in and out | Holds | 30 copies by five tools, with no difference from ext4 ([189](189-a-tree-moved-in-and-out.md)). Both cases passed again at `5a48fb40` |

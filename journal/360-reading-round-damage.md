@@ -20,7 +20,7 @@ A repair reads such a table, ledger, pack or block as if it were sound, and stor
 **Blocks** stay where they are, with extents clipped to their sound segments. Copying those into a new block would have needed ids and a place in the pool. A bad index is worked out again ([E1801](bug-E1801-a-damaged-index-costs-a-whole-block.md)).
 
 ## The judge
-`cases/salvage.py` records all that a user can see: each path's owner, mode, time, links, extended attributes, seal and contents in pieces of 16 KiB, the same for every snapshot, and the quotas, limits and schedules.
+`cases/repair/salvage.py` records all that a user can see: each path's owner, mode, time, links, extended attributes, seal and contents in pieces of 16 KiB, the same for every snapshot, and the quotas, limits and schedules.
 After a repair, any difference that the report does not name fails, as does an unreadable file, a `check` that fails or a second repair that finds work. It then counts the pieces that are nowhere any more. These are for a stopped cluster, in one run:
 
 | Object | Garbled | EIO in part | Bad header | Cut short | Missing |
@@ -36,7 +36,7 @@ With the holders serving and their caches warm, only the block lost any, and as 
 The lesser objects, which hold nothing of any file, are damaged all at once in each way, and cost nothing. So does silence: each object's reads wait until the repair has named it, with the holders serving and stopped.
 A first staging of that swapped the file under a waiting read, which the local store rightly takes for a deletion.
 
-`cases/rot.py` garbles the disks of real OSDs under the same judge, by hand. Pieces lost:
+`cases/repair/rot.py` garbles the disks of real OSDs under the same judge, by hand. Pieces lost:
 
 | Pool | Object | Lost | |
 |---|---|---|---|

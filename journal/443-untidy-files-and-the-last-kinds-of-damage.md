@@ -14,9 +14,9 @@ A script wrote each file again in one changed way at a time: other line ends, a 
 Each refusal named its cause. Those of the settings are not TOML, or have a wrong value, such as `LOCAL` or `"1"`. A listing is `find`'s output and has NUL bytes, so an editor's last newline is refused too, by its record's number. [E1522](bug-E1522-a-kit-lacks-cephs-monitors.md) had tried `ceph.conf`.
 
 ## Deposits, and what a retired rank has left
-These had been only garbled or missing, in a stopped cluster. `cases/salvage.py` now damages the deposits, and a retired rank's manifest, table and pack, in all five ways and by silence, serving and stopped, under its one judge. `cases/aftermath.py` does so to deposits that hold a dead client's synced change.
+These had been only garbled or missing, in a stopped cluster. `cases/repair/salvage.py` now damages the deposits, and a retired rank's manifest, table and pack, in all five ways and by silence, serving and stopped, under its one judge. `cases/repair/aftermath.py` does so to deposits that hold a dead client's synced change.
 
-The six cases of `cases/rot.py`, which spoil the disks of real OSDs under replicated and erasure-coded pools, all passed by hand at `e52a2576`.
+The six cases of `cases/repair/rot.py`, which spoil the disks of real OSDs under replicated and erasure-coded pools, all passed by hand at `e52a2576`.
 
 One of the new cases failed once in five runs: a serving holder had swept its deposits, so the bad sectors lay in an old version. The cases now wait for that sweep before they begin, and aim at the newest version.
 

@@ -7,7 +7,7 @@ Both of the README's ways to install were tried at `f2c5ea3f`, with release buil
 | Made by | `scripts/package` | `cargo install --locked --git file://… --rev … --root DIR rankfs` |
 | Installed | By `dpkg -i`, onto overlays of `/usr`, `/etc` and `/var` in a mount namespace | In a scratch folder |
 | The README's demonstration, from `rankfs up --mount mnt` in an empty directory | A standby took over. All 20,000 files were there, and their numbers had the right sum | The same |
-| A store and a backup each of `44879182` and `938540b6`, by the cases of `cases/upgrades.py` | All four were read back | All four were read back |
+| A store and a backup each of `44879182` and `938540b6`, by the cases of `cases/upgrades/upgrades.py` | All four were read back | All four were read back |
 
 The machine had the package's dependencies already, so nothing tested that list. The systemd units and the RPM were not tried.
 

@@ -13,7 +13,7 @@ Three callers repeat one kind of call for long enough to be served from stored a
 | The same, with both holders killed in turn | The same | 78,106 | 0 |
 
 ## Wide modes: five differences
-51 more calls were made as each of the nine users of `cases/widened_modes.py`, on its twelve random lists, and compared with tmpfs. `bec01b4e` showed no difference.
+51 more calls were made as each of the nine users of `cases/rights/widened_modes.py`, on its twelve random lists, and compared with tmpfs. `bec01b4e` showed no difference.
 
 | Call | What it gave |
 |---|---|

@@ -34,7 +34,7 @@ A caller who may not write to a directory can only fail there, with one exceptio
 `capget` stays, since a capability lets its holder write anywhere.
 
 ## Counts
-`cases/call_costs.py` traces a mount, and fails if a call's trips change or its looks grow. These are for a file three levels down.
+`cases/names/call_costs.py` traces a mount, and fails if a call's trips change or its looks grow. These are for a file three levels down.
 
 | Call | Trips | Looks before | Looks now |
 |---|---|---|---|

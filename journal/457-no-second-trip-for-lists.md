@@ -32,7 +32,7 @@ I knew of that from the kernel's source: 6.12's latest stable release has the me
 - Through an overlay, a call by `openat2`, io_uring or a program of 32 bits needs all the rights that the wide mode gives.
 
 ## Tests
-`cases/widened_modes.py` makes up to 38 kinds of call as each of nine users on random lists, and compares with tmpfs: on two nodes, in a sealed tree, its own mount, `.snap`, a mounted snapshot, and two kinds of overlay. It found [H2322](bug-H2322-a-program-under-snap-needs-to-be-readable.md), which `bec01b4e` has too.
+`cases/rights/widened_modes.py` makes up to 38 kinds of call as each of nine users on random lists, and compares with tmpfs: on two nodes, in a sealed tree, its own mount, `.snap`, a mounted snapshot, and two kinds of overlay. It found [H2322](bug-H2322-a-program-under-snap-needs-to-be-readable.md), which `bec01b4e` has too.
 One more case changes a list 60 times beside loops of `fstat`.
 
 ## It is not the default

@@ -47,7 +47,7 @@ In two runs of 5 s each, in turn with the optimised `bec01b4e`, a debug build ma
 
 ## Tests
 On an emulated Linux 6.1, four of the new cases, three older ones and four races passed once each.
-`sim/tests/sim/page_ranges.rs` drives the shipped rank and client beside a model of three kernels, and notices the planted breaches `RangeStaysDropped` and `UntoldPassing`. `cases/recalls.py` has real processes.
+`sim/tests/sim/page_ranges.rs` drives the shipped rank and client beside a model of three kernels, and notices the planted breaches `RangeStaysDropped` and `UntoldPassing`. `cases/mappings/recalls.py` has real processes.
 
 ## Review
 A model that did not write it checked each byte on three storing nodes and a reader, beside syncs of all kinds, unlocks, holes, growth, cuts, appenders, pauses, takeovers and moves, and with spilled pages. `bec01b4e` failed that 15 times in 593. It found [B2402](bug-B2402-syncfs-does-not-wait-for-passed-pages.md), and that the changed tests are as strict.

@@ -26,4 +26,4 @@ With room for 16 MiB, a job that maps 900 MiB waited at 383, and went on when th
 The scan of 2.5 GiB took the mount to 808 MiB, and another user's writes beside it took 0.03 s at most. Those are single runs of a debug build on a busy machine.
 
 ## Tests
-The table runs for 60 seeds beside a model of the kernel's pages, with evictions and batches that anything can overtake, and a disk that fills. Every write-back must find exactly its stores. `cases/spills.py` has real processes.
+The table runs for 60 seeds beside a model of the kernel's pages, with evictions and batches that anything can overtake, and a disk that fills. Every write-back must find exactly its stores. `cases/mappings/spills.py` has real processes.

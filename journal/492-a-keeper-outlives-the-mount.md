@@ -43,7 +43,7 @@ What is left is [B29](bug-B29-a-killed-mount-stays.md)'s: on an older kernel, ki
 | Having the helper be the keeper | It opens files on the mount |
 
 ## Tests
-`cases/keeper.py` tries the 24 orders of killing the three processes and unmounting, each also with some stopped, beside jobs that store, read, sync and have pages dropped. It demands that every process, the connection and the loop device end.
+`cases/mounts/keeper.py` tries the 24 orders of killing the three processes and unmounting, each also with some stopped, beside jobs that store, read, sync and have pages dropped. It demands that every process, the connection and the loop device end.
 
 On Linux 6.1, under emulation, none of the 48 left anything. The 630 orders with a stop for each process are a case to run by hand.
 

@@ -37,7 +37,7 @@ A line that has no place yet, of a job that has gone, can only follow the rerun'
 The lease could spare a plain write at the end its look for `RWF_APPEND`. But that look also proves that a `close` will come, and a shell's descriptor always needs that, since its copy has been closed once already.
 
 ## Tests
-`models/src/logs.rs` checks the rules in every state, with seven flaws. `sim/src/contents/tests/logs.rs` has scripts for the breaches `UnrecalledLog`, `LinesAfterARerun` and `UnclaimedLog`. `rankfs-sim run N --jobs logs` runs the jobs of `contents` with a mount's appends, and a judge that no longer excuses a killed job's record after its rerun's. `cases/logs.py` has real processes.
+`models/src/logs.rs` checks the rules in every state, with seven flaws. `sim/src/contents/tests/logs.rs` has scripts for the breaches `UnrecalledLog`, `LinesAfterARerun` and `UnclaimedLog`. `rankfs-sim run N --jobs logs` runs the jobs of `contents` with a mount's appends, and a judge that no longer excuses a killed job's record after its rerun's. `cases/contents/logs.py` has real processes.
 
 Its first 400 seeds failed five times, all in the judge. Four had a failed append that waits for its commit, which the simulator had never made. The other had a job leave with ENOSPC, whose held lines were then overtaken. That is as for other writes, which go beneath the rerun's.
 

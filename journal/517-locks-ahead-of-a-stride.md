@@ -39,6 +39,6 @@ Seconds for 1,000 pieces each. They are single runs of development builds, on th
 So it is better where the journal is slow, and still not fast. ROMIO remains the advice.
 
 ## Tests
-`sim/tests/sim/kept_locks.rs` races strides beside faults, and catches the breach `AheadOfATest`. For that, the simulator's reference now judges locks on any bytes. It knew only the first four. `cases/streams.py` has real processes.
+`sim/tests/sim/kept_locks.rs` races strides beside faults, and catches the breach `AheadOfATest`. For that, the simulator's reference now judges locks on any bytes. It knew only the first four. `cases/contents/streams.py` has real processes.
 
 The first of those tests found an older flaw. A mark ends after a second, and an owner that always had a request with the rank was never given another.

@@ -31,6 +31,6 @@ Seconds for 1 GiB. They are single runs of development builds, on three cores of
 **What is left.** A write with `O_RDWR` goes through the page cache. The job takes each page and copies into it, which alone takes as long as on tmpfs, and then waits for the mount to copy it out. No sound way round that was found.
 
 ## Tests
-`cases/streams.py`.
+`cases/contents/streams.py`.
 
 Once, streams and strides ran right while their mount was replaced every second. Each replacement then held calls up for as much as 1.5 s, on overloaded cores. Why is not known.

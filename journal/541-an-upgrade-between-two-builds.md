@@ -1,6 +1,6 @@
 # 541. An upgrade between two real builds
 
-The simulator runs one build, so it cannot show that the release before really reads what this one sends. `scripts/test-upgrade` builds the commit in `fixtures/previous-release`, and runs `cases/rolling_upgrades.py`.
+The simulator runs one build, so it cannot show that the release before really reads what this one sends. `scripts/test-upgrade` builds the commit in `fixtures/previous-release`, and runs `cases/upgrades/rolling_upgrades.py`.
 
 ## The case
 The old build starts the cluster, four mounts and chaos's load. Then:

@@ -33,7 +33,7 @@ A member of the group 65535 is refused there. So is a `chown` by the root of a n
 I first told a check by the caller's system call, and hid the group only during an `open`. A loop of `stat` then gained nothing, and paid a look at `/proc` for each step. `call_costs.py` caught that.
 
 ## Tests
-`cases/groupless.py`. Its race, in which another node adds a list that shuts a user out, also ran for 150 turns with and 150 without delayed answers, and let nobody in.
+`cases/rights/groupless.py`. Its race, in which another node adds a list that shuts a user out, also ran for 150 turns with and 150 without delayed answers, and let nobody in.
 
 ## What a tester found
 A model that had not written it found three differences, all for a root without capabilities.

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Last mend.** No task may pass its neighbour's step any more, so it does not matter who has read what, or how word of it went: [journal 168](168-deposits.md). The record of readings is deleted. The cases are in `cases/order.py`, the one that was expected to fail among them.
+**Last mend.** No task may pass its neighbour's step any more, so it does not matter who has read what, or how word of it went: [journal 168](168-deposits.md). The record of readings is deleted. The cases are in `cases/names/order.py`, the one that was expected to fail among them.
 
 The rest of this entry is how it stood before that.
 

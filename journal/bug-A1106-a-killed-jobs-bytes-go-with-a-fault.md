@@ -17,7 +17,7 @@ Bytes whose writer has had the error are still given up, as on a local disk. An 
 
 **What that left.** A killed job that had a lock still lost such bytes when that is handed over, with the same error as before. To wait would stop its rerun, and to land them later would change the file under the next holder.
 
-**Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`, and `cases/killed_beside_damage.py`.
+**Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`, and `cases/contents/killed_beside_damage.py`.
 
 **Second mend.** The lock now waits, as it does on a full store. Of three wishes only two can be had: that the lock passes, that no byte is dropped, and that the file does not change under the next holder. Waiting is the one that loses nothing and gives no wrong answer.
 The wait ends when the fault is mended, or when anybody removes or empties the file.

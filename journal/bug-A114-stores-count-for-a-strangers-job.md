@@ -2,7 +2,7 @@
 
 State: mended
 
-**Last mend.** A write-back is a step of every job on its mount, so nobody need guess who stored. With deposits that makes no stranger wait for a dead rank: [journal 168](168-deposits.md). The tests are `a_write_back_is_a_step_of_every_job`, and the four cases in `cases/order.py`.
+**Last mend.** A write-back is a step of every job on its mount, so nobody need guess who stored. With deposits that makes no stranger wait for a dead rank: [journal 168](168-deposits.md). The tests are `a_write_back_is_a_step_of_every_job`, and the four cases in `cases/names/order.py`.
 
 The rest of this entry is how it stood before that.
 

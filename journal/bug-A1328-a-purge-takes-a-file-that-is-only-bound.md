@@ -14,7 +14,7 @@ State: closed: the rest is no wrong answer
 
 **Cost.** See 410. On an older kernel there is also a notice for each cached candidate, which takes its directory's lock. An unseen holder keeps its file, but `/proc` shows its path as deleted.
 
-**Test.** The cases of A1328 in `cases/unopened_files.py`, which fail without the mends. One first failed by sparing too much, on a busy machine. A slow search is the guess: that now ends before the client's own limit does.
+**Test.** The cases of A1328 in `cases/names/unopened_files.py`, which fail without the mends. One first failed by sparing too much, on a busy machine. A slow search is the guess: that now ends before the client's own limit does.
 The cases of A650 and C1341 had used this bug to stage a holder that a purge does not know of. They now take hold after their node has answered, while a silent node keeps the command waiting, and try again if a slow node has spared the file.
 
 **What is left,** after an attempt, and before Linux 6.18 only: a file that has something mounted *on* it, in a namespace with no process. Dropping its name detaches that mount, as `rm` does on a local disk, and the file then goes. Nobody was using its contents, which were covered. `a_purge_spares_a_mount_point_that_no_process_shows_on_an_older_kernel` is expected to fail.

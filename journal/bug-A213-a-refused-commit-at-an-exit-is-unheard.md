@@ -23,4 +23,4 @@ State: mended
 
 **What it costs.** An exit that waits cannot be killed: mend the fault, or remove or truncate the file. A shell's own redirection, as in `echo x > f`, waits too, since `dup2` gives no error.
 
-**Tests.** `cases/refusals.py`, three of whose cases fail without the mend, and two scripts in `sim/src/contents/tests/full.rs`.
+**Tests.** `cases/contents/refusals.py`, three of whose cases fail without the mend, and two scripts in `sim/src/contents/tests/full.rs`.

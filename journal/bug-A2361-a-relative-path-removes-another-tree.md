@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** A relative path outside every mount is refused, where it began at the root.
 
-**Test.** `cases/typed_paths.py`.
+**Test.** `cases/tools/typed_paths.py`.

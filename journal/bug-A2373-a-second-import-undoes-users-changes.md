@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** Each directory has a record of what has arrived: [journal 474](474-a-second-import.md).
 
-**Test.** `cases/second_imports.py`.
+**Test.** `cases/tools/second_imports.py`.

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** A client that has the file open for writing also recalls the lease before it shows a size or reads to the end, once for each version. Nodes that only read still wait for nothing.
 
-**Test.** `an_opening_that_is_older_than_the_lease_finds_the_true_end`, in `cases/logs.py`.
+**Test.** `an_opening_that_is_older_than_the_lease_finds_the_true_end`, in `cases/contents/logs.py`.
 
 **Why the model missed it.** It has no opening that lasts while the lease is taken.

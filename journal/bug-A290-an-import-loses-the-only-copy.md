@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** It copies everything, and a file gets its name only when it is whole. A file that has no contents, from a listing or an older import, shows 1970 as its mtime, and `check` counts it. See [journal 190](190-importing-whole-files.md).
 
-**Test.** The cases of A290, in `cases/moving_in.py`.
+**Test.** The cases of A290, in `cases/tools/moving_in.py`.
 
 `rsync --size-only` needed a mend of its own: [A361](bug-A361-rsync-by-size-destroys-the-only-copy.md).

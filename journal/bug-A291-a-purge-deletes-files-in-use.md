@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** `relatime`, in the background, and `noatime`. See [journal 192](192-times-of-access.md).
 
-**Test.** The cases of A291, in `cases/atimes.py`.
+**Test.** The cases of A291, in `cases/names/atimes.py`.
 
 **Left.** The kernel keeps a symlink's target, so following it counts only the first time on each node. Files that were read before the upgrade still have their old times.

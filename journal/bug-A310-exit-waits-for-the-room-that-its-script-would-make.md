@@ -9,4 +9,4 @@ State: mended
 **Mend.** It does not wait if its status is not 0 and the process has had ENOSPC from any call. At first only writes, syncs and closes counted, and a program that failed on a `rename` still hung. They stay held, as after a failed `close`.
 Either sign alone was dropped, on paper: programs shrug off a log that they cannot write, and `diff` exits with 1 after a good run.
 
-**Test.** The five cases of A310 in `cases/full.py`. Three hung before, and two guard the options that were dropped.
+**Test.** The five cases of A310 in `cases/store/full.py`. Three hung before, and two guard the options that were dropped.

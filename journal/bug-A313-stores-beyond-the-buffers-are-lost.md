@@ -18,4 +18,4 @@ Waiting was first dropped, on paper, for fear that it would stop the whole mount
 **What it costs.** Such a program cannot be killed until there is room. Its own file may be what fills the store, and a mapped file is not freed. So removing the file ends the wait: the stores are dropped, and the file can no longer be read.
 A program that maps a nameless scratch file thus gets SIGBUS, as on a full local disk. Before, it read zeros.
 
-**Tests.** The cases of A313 in `cases/full.py` and `cases/full_mappings.py`.
+**Tests.** The cases of A313 in `cases/store/full.py` and `cases/store/full_mappings.py`.

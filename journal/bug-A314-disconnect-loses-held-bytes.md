@@ -12,4 +12,4 @@ State: mended
 
 **What it costs.** `program; rm output` waits for room if the program leaves a file whose close has failed. Unlike an exit that waits, it can be killed.
 
-**Tests.** The two cases of A314 in `cases/full.py`.
+**Tests.** The two cases of A314 in `cases/store/full.py`.

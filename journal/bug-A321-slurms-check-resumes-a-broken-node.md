@@ -11,6 +11,6 @@ State: mended
 
 **Mend.** It resolves the path, mounts again whatever it has unmounted, and keeps the node drained while the old mount is bound elsewhere.
 
-**Test.** The three cases of A321 in `cases/slurm.py`, which failed before.
+**Test.** The three cases of A321 in `cases/tools/slurm.py`, which failed before.
 
 **Cost.** A node with such a bind mount needs an operator. Binds in other mount namespaces are not seen.

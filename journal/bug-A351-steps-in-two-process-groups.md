@@ -9,4 +9,4 @@ The same script loses both on `44879182`.
 
 **Mend.** All the steps of a mount, or of a connection of the C library, have one order ([journal 215](215-one-order-for-a-client.md)).
 
-**Tests.** The three cases of A351 in `cases/deposits.py` copy under `timeout`, under `setsid` and as another user. Each lost both files before. The simulator's judge now orders all of a client's steps.
+**Tests.** The three cases of A351 in `cases/failures/deposits.py` copy under `timeout`, under `setsid` and as another user. Each lost both files before. The simulator's judge now orders all of a client's steps.

@@ -23,4 +23,4 @@ It erred the other way too: in 154 runs over a source that changed at random, it
 **Cost.** Six more bytes in each imported file's row. A file with thousands of holes waits for its own compactions before it is stamped.
 After a directory has been renamed in rankfs, or filled by another tool, files in it whose sources change are reported and not replaced. So are a file's names beyond its 513th.
 
-**Test.** The cases of A360, in `cases/moving_in_again.py`. Before this mend, the one with 15 files replaced five that it should have spared.
+**Test.** The cases of A360, in `cases/tools/moving_in_again.py`. Before this mend, the one with 15 files replaced five that it should have spared.

@@ -19,7 +19,7 @@ State: mended
 A false size was first turned down because it spoils the sums that such trees are loaded for. A byte a file does not.
 A tool that goes by the name alone, as `cp -n` does, skips any file, whole or not, on any disk. `rsync --ignore-existing` and `mv -n` then keep the original.
 
-**Test.** The case of A361, in `cases/moving_in_again.py`, moves files in by six of rsync's modes. Before the mend, `--size-only` lost all three.
+**Test.** The case of A361, in `cases/tools/moving_in_again.py`, moves files in by six of rsync's modes. Before the mend, `--size-only` lost all three.
 
 **Why the size must be false.** Before it removes the original, that rsync does only one thing to the copy: `lstat`. Of the answer it uses the type and the size. The request is the same as for `ls -l`, and so is the system call.
 So there are three possible answers. The true size and type destroy the only copy. An error, or another type, is a larger falsehood, and stops the tools that would fill or remove the file. What is left is another size, and one byte is the least that it can differ.

@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** A seek takes each sector of 512 bytes that has any data for data.
 
-**Test.** The case of A362, in `cases/holes.py`. The differential test requires whole sectors.
+**Test.** The case of A362, in `cases/contents/holes.py`. The differential test requires whole sectors.

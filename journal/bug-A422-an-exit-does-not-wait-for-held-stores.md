@@ -14,4 +14,4 @@ An unlock had other files' pages written back, and did not look at the outcome.
 
 The mount now sees who gets ENOSPC from `msync`, so A310's guess for mappings has gone.
 
-**Tests.** The four cases of A422 in `cases/full_mappings.py`.
+**Tests.** The four cases of A422 in `cases/store/full_mappings.py`.

@@ -26,4 +26,4 @@ It was removed behind `setsid -w program > output`. That program is another job 
 **Review.** Of the rule about parents. Its two cases failed on the old program and passed on the new. It costs more than a refused `rm`: another task in the script's process group had overwritten three bytes of a file, and lost them when a program under `timeout` lost its output.
 Its `close` gave ENOSPC. The old program kept those bytes, and lost them only if both tasks were in one group. The rule for terminals was only read.
 
-**Final mend.** All of the above is deleted. A full store drops no accepted byte, and an exit waits for room ([journal 164](164-a-full-store-drops-no-byte.md)). The cases of A55 are now in `cases/full.py`, with the one that was open among them.
+**Final mend.** All of the above is deleted. A full store drops no accepted byte, and an exit waits for room ([journal 164](164-a-full-store-drops-no-byte.md)). The cases of A55 are now in `cases/store/full.py`, with the one that was open among them.

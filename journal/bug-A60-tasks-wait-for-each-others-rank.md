@@ -2,7 +2,7 @@
 
 State: mended
 
-**Last mend.** No task is told apart from another any more. Each waits for all its job's steps, and a dead rank's are deposited after 100 ms: [journal 168](168-deposits.md). Ancestors, pipes and holdups are deleted, and `thread_waits_for_the_dead_rank_of_another` passes. The cases that wanted a task to wait now want it to end, and its neighbour's copy to survive a loss of power (`cases/order.py`).
+**Last mend.** No task is told apart from another any more. Each waits for all its job's steps, and a dead rank's are deposited after 100 ms: [journal 168](168-deposits.md). Ancestors, pipes and holdups are deleted, and `thread_waits_for_the_dead_rank_of_another` passes. The cases that wanted a task to wait now want it to end, and its neighbour's copy to survive a loss of power (`cases/names/order.py`).
 
 The rest of this entry is how it stood before that.
 

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** The record that takes a file's last name marks it as expired, and every request for such a file gets ESTALE, as if it had been freed. The kernel and the libraries then walk again, and find nothing or make a new file. That covers `truncate`, `chmod` and `utimens` too.
 
-**Test.** The cases of A650 in `cases/purges_and_limits.py`. Both failed before: the racing one lost 14 of 362 writes.
+**Test.** The cases of A650 in `cases/tools/purges_and_limits.py`. Both failed before: the racing one lost 14 of 362 writes.
 
 **Cost.** One more row in the journal for each file. The mark is a value of `rdev`, so no format changes.

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Last mend.** Every change waits until its job's earlier steps at other ranks are safe or deposited, with no limit of time and whether or not the mount sees its caller: [journal 168](168-deposits.md). The two cases that no choice of when to wait could both pass, `marker_at_another_rank_outlives_a_lost_step` and `new_name_waits_for_no_other_rank`, now do. The other tests are `order.rs` in `client/tests/machine` and in `sim/tests/sim`, and `cases/order.py`.
+**Last mend.** Every change waits until its job's earlier steps at other ranks are safe or deposited, with no limit of time and whether or not the mount sees its caller: [journal 168](168-deposits.md). The two cases that no choice of when to wait could both pass, `marker_at_another_rank_outlives_a_lost_step` and `new_name_waits_for_no_other_rank`, now do. The other tests are `order.rs` in `client/tests/machine` and in `sim/tests/sim`, and `cases/names/order.py`.
 
 The rest of this entry is how it stood before that.
 

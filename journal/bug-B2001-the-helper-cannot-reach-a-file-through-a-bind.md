@@ -19,4 +19,4 @@ While there was only that way, untraced jobs on such mounts stood in for a helpe
 
 **Cost.** None where a bind of a directory is left. With no place, a write-back searches `/proc` as a touch does. Not measured.
 
-**Test.** `cases/parts_of_a_mount.py`. Its four cases failed before, and also run untraced. The second fault has `a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended`.
+**Test.** `cases/mounts/parts_of_a_mount.py`. Its four cases failed before, and also run untraced. The second fault has `a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended`.

@@ -20,4 +20,4 @@ changes nothing (`mount/src/kernel/truncations.rs`).
 
 **Its rest** is [C1034](bug-C1034-an-untraced-truncation-gives-einval.md), and gives EINTR now.
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

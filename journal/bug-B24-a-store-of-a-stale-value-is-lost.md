@@ -53,4 +53,4 @@ But so it did with no fault in 8 of 8 rounds of the race `stores`, whose nodes s
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
 
-**Recalls of ranges** ([477](477-a-recall-names-ranges.md)) end the loss between live nodes, within one page too. The proof above missed that a sync can wait where a write-back cannot. The cases in `cases/recalls.py` show it. What is left is a node that is writing a page back while its whole file is recalled, or while the other's store is followed by no sync or `close`, and a node that is silent for 45 s or through a takeover ([484](484-storers-stay-as-they-are.md)).
+**Recalls of ranges** ([477](477-a-recall-names-ranges.md)) end the loss between live nodes, within one page too. The proof above missed that a sync can wait where a write-back cannot. The cases in `cases/mappings/recalls.py` show it. What is left is a node that is writing a page back while its whole file is recalled, or while the other's store is followed by no sync or `close`, and a node that is silent for 45 s or through a takeover ([484](484-storers-stay-as-they-are.md)).

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** [A lease on pages](172-a-lease-on-pages.md). With that alone the `open` waited 18 to 26 s. Sharing one renewal of a file among all who asked before it began gave 12 s. Having grants that renew over 64 files take turns as well gave 0.01 s. The last was not tried by itself.
 
-**Test.** `cases/page_cache.py`.
+**Test.** `cases/mappings/page_cache.py`.
 
 **Cost.** A user who takes such a lock waits behind others who do.

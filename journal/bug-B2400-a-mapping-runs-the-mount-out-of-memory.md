@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** The copies are spilled to a local file, or their job waits ([478](478-spilling-the-copies-of-mapped-pages.md)).
 
-**Test.** Its case in `cases/spills.py` fails on `bec01b4e`.
+**Test.** Its case in `cases/mappings/spills.py` fails on `bec01b4e`.

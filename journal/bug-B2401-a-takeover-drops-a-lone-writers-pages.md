@@ -10,4 +10,4 @@ State: mended
 
 **What is left.** A write that is on its way at the takeover, or another node's since, still costs all the pages.
 
-**Test.** Its case in `cases/recalls.py` failed before.
+**Test.** Its case in `cases/mappings/recalls.py` failed before.

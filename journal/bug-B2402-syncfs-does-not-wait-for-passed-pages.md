@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** A sync of the whole client waits for all such pages. The C library's `close` had the same gap, by reading, and waits too.
 
-**Test.** Its case in `cases/recalls.py` missed 24 and 38 of 60 before.
+**Test.** Its case in `cases/mappings/recalls.py` missed 24 and 38 of 60 before.

@@ -8,7 +8,7 @@ State: a limit of FUSE
 
 **Mend.** While one node changes that memory, another is refused the lock by which it would join or write (`mount/src/ops/shared_memory.rs`, [journal 178](178-shared-memory-across-nodes.md)).
 
-**Test.** `cases/shared_memory.py`. Before the mend, five of its first ten cases failed, one of them by hanging. The race of SQLite's writers passed in that run, and the other four guard what must go on working. `sqlite_wal_jobs_come_and_go` failed 3 of 3 runs, and none of 3 while its store was on a busy disk.
+**Test.** `cases/mappings/shared_memory.py`. Before the mend, five of its first ten cases failed, one of them by hanging. The race of SQLite's writers passed in that run, and the other four guard what must go on working. `sqlite_wal_jobs_come_and_go` failed 3 of 3 runs, and none of 3 while its store was on a busy disk.
 The scripts that first showed this counted any error as a fault. These cases allow the refusal, and demand that every commit which succeeded is kept.
 
 **Cost.** LMDB cannot be open on two nodes even to read, unless with `MDB_NOLOCK`. A WAL database cannot be written while another node has it open.
@@ -19,7 +19,7 @@ Other programs that share memory through a file cannot be recognised: they send 
 **Review.** A tester, which is a model, got round the rule for Berkeley DB: `DB_RECOVER` on the refused node replaces the region files, and 11 of 21 commits were kept.
 
 **`DB_RECOVER`.** The removal of a region now takes the same lock, and is refused like an opening. An opener looks afterwards whether its region still has a name. So `rm` of an environment gives ETXTBSY on other nodes while it is in use, or for 45 s after its node's death.
-`cases/berkeley_db.py` runs the library itself. A lock on the directory alone would have refused the second node too, but only after it had removed the first node's regions.
+`cases/mappings/berkeley_db.py` runs the library itself. A lock on the directory alone would have refused the second node too, but only after it had removed the first node's regions.
 A tester, which is a model, then renamed a region away. That is refused too (`a_refused_node_cannot_rename_berkeley_dbs_regions_away`). Renaming another file over one is not, and the library never does so.
 
 **Why the rest cannot be mended.** Two nodes that each add one to a mapped counter send the same requests as two that each store the same result once: a read of the page, and its write-back. Loads, stores and futexes reach no mount.

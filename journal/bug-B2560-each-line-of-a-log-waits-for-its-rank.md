@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** The only writer of a file that it has made or emptied buffers its appends under a lease ([516](516-a-jobs-own-log.md)).
 
-**Test.** `cases/logs.py`. 3,000 lines take 6 requests, and took over 3,000.
+**Test.** `cases/contents/logs.py`. 3,000 lines take 6 requests, and took over 3,000.
 
 **Cost.** 516 lists what changes for users.

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** The helper reads ahead, and originals are kept in runs ([518](518-reading-ahead-of-a-stream.md), which also says what is still slow). It gains a quarter, and a half with `O_RDWR`, so the goal of 0.6 is still missed.
 
-**Test.** `cases/streams.py`.
+**Test.** `cases/contents/streams.py`.

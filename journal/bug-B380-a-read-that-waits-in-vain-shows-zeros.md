@@ -17,7 +17,7 @@ One guess was that the fence gives up after a second, while a touch has yet to c
 
 **Mend.** A truncation now waits until each reading node has locked the file, and the other zeros came from a fence that was skipped. [200](200-a-truncation-locks-the-file-on-every-node.md) has both, and what FUSE forces on a node that misses the recall.
 
-**Test.** Its cases in `cases/cached_reads.py`, of which the two steady ones fail without the mend. They and the race tester count EINTR as a failure.
+**Test.** Its cases in `cases/mappings/cached_reads.py`, of which the two steady ones fail without the mend. They and the race tester count EINTR as a failure.
 
 **Less is left.** A truncation now waits 45 s for a silent node that has pages of a file which it also writes ([341](341-no-change-goes-past-a-silent-storer.md)). A fill that has waited in vain fails, unless its caller is seen to be in a page fault. A reader's grace period no longer ends after a second. The race tester's judge excused zeros beside a truncation for every call, and now does so only for `sendfile` and mappings.
 

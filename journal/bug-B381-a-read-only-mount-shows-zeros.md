@@ -12,7 +12,7 @@ State: mended
 
 **What is left.** Openings from before a mount was made read-only, until a touch has shown that, and `O_RDWR` openings of unseen callers. By reading, a detached mount too.
 
-**Test.** Its case in `cases/cached_reads.py` had 0 of 75,286 with the mend.
+**Test.** Its case in `cases/mappings/cached_reads.py` had 0 of 75,286 with the mend.
 
 **Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the rank waits for a touch whoever the caller is. What is left is a cached opening that the helper cannot touch, or whose reader cannot be given its grace. The first has only the look-up, since `fuse_do_setattr` needs a writable mount. Unseen callers read through the cache in `44879182` too.
 

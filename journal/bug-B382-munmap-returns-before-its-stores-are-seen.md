@@ -10,4 +10,4 @@ State: mended
 
 **Cost.** Until that sweep ends, a descriptor or mapping that is already open can show bytes that another node has just replaced, and a store of such a byte's old value is lost, as in [B24](bug-B24-a-store-of-a-stale-value-is-lost.md).
 
-**Test.** Its case in `cases/cached_reads.py` missed 8 of 58 without the mend, and none with it.
+**Test.** Its case in `cases/mappings/cached_reads.py` missed 8 of 58 without the mend, and none with it.

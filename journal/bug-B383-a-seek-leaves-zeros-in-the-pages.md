@@ -13,7 +13,7 @@ The mount also took the kernel's size for the smallest that had been offered, an
 
 **What is left.** By reading: the wait ends after a second, and this node's own lengthening truncation does not wait.
 
-**Test.** Its case in `cases/cached_reads.py` had 6 of 2,021 without the mend. The test above had 0 of 3,149 with it.
+**Test.** Its case in `cases/mappings/cached_reads.py` had 6 of 2,021 without the mend. The test above had 0 of 3,149 with it.
 
 **Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the size is lowered before a seek can learn of the truncation, so a look-up is needed only on a node that has missed the recall.
 

@@ -29,7 +29,7 @@ opening of a mapped file through the cache, and kept its pages at an `open`, has
 
 **With the lease on pages.** A file that is open for reading and writing is now cached, so neither an `open` nor an `mmap` drops its pages ([172](172-a-lease-on-pages.md)), and the case passes. What is left is forced by FUSE, which cannot tell that a page is pinned: its bytes are lost if it must be dropped just then, for another node's change, an unlock, or the bound on originals.
 
-**No drop for an unlock.** An unlock, a `link`, a `rename` and a new mtime only need the stores written back, and the helper now has that done with the pages left in place. The device's read makes them dirty again when it ends (`set_page_dirty_lock`). The two cases in `cases/stores.py` lost all 256 KiB before.
+**No drop for an unlock.** An unlock, a `link`, a `rename` and a new mtime only need the stores written back, and the helper now has that done with the pages left in place. The device's read makes them dirty again when it ends (`set_page_dirty_lock`). The two cases in `cases/mappings/stores.py` lost all 256 KiB before.
 They are still dropped if the helper cannot open the file or gets nowhere for a second. Before Linux 6.16 they also are for all but the unlock, since only `fsync` waits for a write-back there, and it needs the lock that those calls hold.
 
 **Why the rest cannot be mended.** The mount's one way to drop a page is `invalidate_inode_pages2_range`, and `invalidate_complete_folio2` tests only whether it is dirty, not who has it pinned. No request, notice or file in `/proc` shows a pin. So a drop is safe only if it never happens.

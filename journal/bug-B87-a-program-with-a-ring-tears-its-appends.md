@@ -13,7 +13,7 @@ Such a program also read its own record where another node's had come first.
 
 **What is left.** The kernel may hold a last, partly written page until the answer, so that one is dropped just after it. A read in between can get the program's own bytes in the wrong place. The stored file is right, since the mend of [B89](bug-B89-a-cached-append-is-written-twice.md).
 
-**Test.** The cases of B87, in `cases/appends.py`. Three fail without the mend. The fourth shows what is left, and is expected to fail.
+**Test.** The cases of B87, in `cases/contents/appends.py`. Three fail without the mend. The fourth shows what is left, and is expected to fail.
 
 **Cost.** For such appends, a read of `/proc` and a drop of pages. Not measured.
 

@@ -13,7 +13,7 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 
 **What is left.** The mount's. No answer can move the position. Giving the kernel each new size before another node's append returns would need a lease on every log that is open, and a wait for each of its nodes at every append. That was not built.
 
-**Test.** The cases of B88, in `cases/appends.py`. The library's two fail without the mend, and the mount's is expected to fail.
+**Test.** The cases of B88, in `cases/contents/appends.py`. The library's two fail without the mend, and the mount's is expected to fail.
 
 **Cost.** None: the library saves a request.
 

@@ -20,4 +20,4 @@ In [the patch](bug-C1706-remember-renames-for-a-minute.patch), a look-up notes w
 
 **Test.** The case `a_file_that_is_renamed_twice_in_an_overlay_stays_readable`, which fails without the first mend. `a_file_that_is_renamed_twice_in_an_overlay_stays_readable_through_a_pause` is expected to fail. It lost 12 files of 15 without the patch, and none with it.
 
-**The rest has ended.** The kernel's overlay can no longer have its writable layer on a mount ([487](487-refusing-what-cannot-be-kept.md)). `cases/overlays.py` shows that refusal, and that `fuse-overlayfs` works.
+**The rest has ended.** The kernel's overlay can no longer have its writable layer on a mount ([487](487-refusing-what-cannot-be-kept.md)). `cases/mounts/overlays.py` shows that refusal, and that `fuse-overlayfs` works.

@@ -11,7 +11,7 @@ With no fault at all, the same held for `truncate`, `touch` and `chmod` of a fil
 
 **Mend.** It is given a microsecond more (`namespace/src/view/plan.rs`). A nanosecond was tried first, and Python still missed the module, since it keeps times as floats. A tester of this mend showed the same of writes, which now take that step too.
 
-**Test.** The two cases of C200, in `cases/times.py`. Both fail without the mend.
+**Test.** The two cases of C200, in `cases/names/times.py`. Both fail without the mend.
 
 **Cost.** Changes that overlap can leave times a few microseconds apart, by the order in which they commit.
 

@@ -14,7 +14,7 @@ Taking the write's own date instead was tried. The simulator refused it, since a
 
 The first tester also saw a `close` replace an mtime that another node had set after the `write`. That stays, and is now in the documents: the contents change for other nodes at the `close`, and the times must change with them ([B10](bug-B10-contents-change-and-times-do-not.md)).
 
-**Test.** The cases of C201, in `cases/times.py`, and `a_write_that_arrives_late_still_replaces_an_mtime_in_the_future`. The cases fail without the mend.
+**Test.** The cases of C201, in `cases/names/times.py`, and `a_write_that_arrives_late_still_replaces_an_mtime_in_the_future`. The cases fail without the mend.
 
 **Cost.** None was measured.
 

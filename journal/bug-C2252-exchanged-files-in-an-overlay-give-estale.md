@@ -11,4 +11,4 @@ With nobody looking, 63 pairs were sound. So were 2,500 swaps beside lookers wit
 
 **Test.** `files_that_are_exchanged_in_an_overlay_stay_readable` is expected to fail.
 
-**The rest has ended.** The kernel's overlay can no longer have its writable layer on a mount ([487](487-refusing-what-cannot-be-kept.md)). `cases/overlays.py` shows that refusal, and that `fuse-overlayfs` works.
+**The rest has ended.** The kernel's overlay can no longer have its writable layer on a mount ([487](487-refusing-what-cannot-be-kept.md)). `cases/mounts/overlays.py` shows that refusal, and that `fuse-overlayfs` works.

@@ -11,4 +11,4 @@ A mount that may trace was right, and so was this one if the move came 1.5 s lat
 
 **Test.** `dot_dot_follows_a_move_after_an_untraced_jobs_own_rename` and `dot_dot_follows_a_move_after_an_untraced_jobs_statfs` are expected to fail.
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

@@ -8,4 +8,4 @@ State: open
 
 **A way to mend it.** Once the program is exiting, never load librados, and use the helper that exit handlers' writes already have. That was not tried.
 
-**Test.** The case of C2342 in `cases/long_waits.py` is expected to fail.
+**Test.** The case of C2342 in `cases/failures/long_waits.py` is expected to fail.

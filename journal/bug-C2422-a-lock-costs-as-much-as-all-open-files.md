@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** It renews only those that have changed, and the mutex has gone ([483](483-a-grant-renews-only-what-has-changed.md)).
 
-**Test.** `cases/lock_costs.py`, and `watches.rs` in the simulator.
+**Test.** `cases/locks/lock_costs.py`, and `watches.rs` in the simulator.

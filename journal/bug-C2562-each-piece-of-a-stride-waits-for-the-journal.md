@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** The next locks are taken ahead ([517](517-locks-ahead-of-a-stride.md), which also says what is still slow).
 
-**Test.** `cases/streams.py`, and `sim/tests/sim/kept_locks.rs`.
+**Test.** `cases/contents/streams.py`, and `sim/tests/sim/kept_locks.rs`.

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** Setting the mtime does too.
 
-**Test.** `buffered_lines_do_not_undo_a_later_time`, in `cases/logs.py`.
+**Test.** `buffered_lines_do_not_undo_a_later_time`, in `cases/contents/logs.py`.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** Programs see a number of 53 bits ([188](188-inode-numbers-of-53-bits.md)). The top of a mount of one directory, which showed 1, now shows its own number too.
 
-**Test.** `cases/inode_numbers.py`, on a new store and on the first release's. On the old program 26 doubles each stood for several of 102 inodes. Unit tests cover every rank and generation, and the refusal at the limit.
+**Test.** `cases/names/inode_numbers.py`, on a new store and on the first release's. On the old program 26 doubles each stood for several of 102 inodes. Unit tests cover every rank and generation, and the refusal at the limit.
 
 **Cost.** A limit on each rank's sessions, which that entry states.

@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** The rank counts holes, and the client seeks by the extents. See [journal 191](191-counting-holes.md).
 
-**Test.** The cases of C290, in `cases/holes.py`, and the simulator's reference.
+**Test.** The cases of C290, in `cases/contents/holes.py`, and the simulator's reference.

@@ -32,4 +32,4 @@ A tree's own mount and a read-only mount pay nothing unless they squash root, an
 They found that it broke overlays ([C96](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md)), and that a squashed root was still told that it may read any sealed file. That is now refused on a writable mount, which `access_allows_a_squashed_root_to_read_a_sealed_file` tests.
 The query was tried on real processes too. Its two cases and that of the read-only mount fail on the old program and pass on the new. `access` was right for a sealed file by a name on another rank, through `/proc/self/fd`, with an empty path and on a confined mount. It was also right from a directory entered before its seal, for pipes, and for links and `..` that lead out, with and without `default_permissions`.
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

@@ -16,4 +16,4 @@ State: mended
 
 **Review.** Someone who did not write it renamed other files and directories onto a name that the thread's last look-up had found elsewhere. Each got EEXIST (`noreplace_is_refused_for_what_a_rename_has_left`).
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** One more request for each pause in which the file was read.
 
-**Test.** The case of C450, in `cases/moving_in_again.py`.
+**Test.** The case of C450, in `cases/tools/moving_in_again.py`.

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** `O_TMPFILE` gives EOPNOTSUPP there, and programs then make the file with a name. The overlay's own copies still use it.
 
-**Test.** The case of C540 in `cases/containers.py`.
+**Test.** The case of C540 in `cases/mounts/containers.py`.

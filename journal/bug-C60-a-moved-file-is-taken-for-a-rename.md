@@ -27,4 +27,4 @@ Another checked each place that notes that a directory has been locked. All run 
 
 **Checked in the kernel's source.** `fuse_lookup_init` sends the directory and the name, and none of the flags that would mark a rename. A rename that keeps its name could be told apart only by resolving both of its paths a second time. An attack with slashes, `.` and `..` in those paths found nothing.
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

@@ -8,7 +8,7 @@ State: partly mended
 
 **Mend.** A thread that is over its limit takes its turn during the rename's walk, which its kernel stack shows, and is not put off under the locks (`mount/src/rate_limits.rs`). Its requests are charged as before.
 
-**Test.** The case of C640 in `cases/purges_and_limits.py`. The longest of 177 renames now took 18 ms, and the limited job made 2.8 a second.
+**Test.** The case of C640 in `cases/tools/purges_and_limits.py`. The longest of 177 renames now took 18 ms, and the limited job made 2.8 a second.
 
 **A second mend.** Every call that makes or removes a name does likewise, since it held up a rename in its directory, and all those behind that. `a_limited_job_that_makes_names_holds_up_no_rename_in_its_directory` fails without it.
 

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** Only requests under the kernel's locks are excused. Whatever the walk must ask a rank waits its turn. The job now made 3.4 a second, and the longest of another job's 169 renames in C640's case took 35 ms, on a busy machine.
 
-**Test.** The case of C641 in `cases/purges_and_limits.py`.
+**Test.** The case of C641 in `cases/tools/purges_and_limits.py`.

@@ -22,4 +22,4 @@ Until a write is known to have ended, the kernel is made to discard each look-up
 
 **What is left,** after that attempt: a helper that is over a second late. The removal has been made, so it cannot fail. Nor can it wait for good, since the helper may need the lock of the mount's top, which this very call may hold. The `link` works once the helper has run. `an_unseen_caller_can_link_a_file_though_the_helper_is_late` is expected to fail.
 
-**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/admission.py`.
+**The rest has ended.** It needed a mount that could not see or trace its caller. Such a mount no longer starts, or refuses that caller ([488](488-a-mount-sees-its-callers-or-does-not-start.md)). The cases of that are in `cases/mounts/admission.py`.

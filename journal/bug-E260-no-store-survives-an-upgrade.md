@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** See [181](181-upgrades-convert-nothing.md).
 
-**Test.** The cases of `cases/upgrades.py`, and the test `stored_formats`.
+**Test.** The cases of `cases/upgrades/upgrades.py`, and the test `stored_formats`.
 
 **Cost.** A stored struct can no longer simply gain a field.

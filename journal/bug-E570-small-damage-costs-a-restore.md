@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** `rankfs repair` ([285](285-repair-by-salvage-and-mending.md)).
 
-**Test.** `cases/repairs.py`, `namespace/src/mend/tests.rs`, and the end of every run of the simulator.
+**Test.** `cases/repair/repairs.py`, `namespace/src/mend/tests.rs`, and the end of every run of the simulator.
 
 **Cost.** That entry has it.

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** A full batch is looked at from another thread.
 
-**Test.** `repair_looks_at_thousands_of_files` in `cases/repairs.py`.
+**Test.** `repair_looks_at_thousands_of_files` in `cases/repair/repairs.py`.
 
 **Cost.** One thread's start for each 256 chunks.

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** SIGHUP does too, unless it was being ignored, as under `nohup`. A remark that standard error no longer takes is dropped, where it would have been a panic.
 
-**Test.** The cases of E640 in `cases/purges_and_limits.py`. The first failed before.
+**Test.** The cases of E640 in `cases/tools/purges_and_limits.py`. The first failed before.

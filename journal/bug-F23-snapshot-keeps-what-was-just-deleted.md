@@ -13,7 +13,7 @@ By reading, `repair` would otherwise have put the remains of such a file into `l
 
 **Cost.** `check` does not report damage to a deleted file that is still open, unless a snapshot needs it. A file that a round of the purge has to keep, since it is open or has been on another rank, is dated by that round, so a snapshot from before then still keeps it.
 
-**Test.** The cases of F23 in `cases/history.py` and `cases/aftermath.py`. The first failed before the mend.
+**Test.** The cases of F23 in `cases/backups/history.py` and `cases/repair/aftermath.py`. The first failed before the mend.
 
 **What is left,** after an attempt, is those files. It costs only space, until that snapshot is removed. The two cases `snapshot_keeps_a_deleted_file_that_was_…` are expected to fail.
 

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** `.snap`, and a schedule for each interval ([286](286-snapshots-under-snap.md)).
 
-**Test.** `cases/snap_directories.py`, and `each_schedule_keeps_its_own_and_ends_by_itself` in the simulator.
+**Test.** `cases/backups/snap_directories.py`, and `each_schedule_keeps_its_own_and_ends_by_itself` in the simulator.
 
 **Cost.** That entry has it.

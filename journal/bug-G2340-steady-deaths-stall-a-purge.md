@@ -21,5 +21,5 @@ State: mended
 
 With one killed program, the purge of 100,000 names took 49 s, where it had taken 607. That was one run of a debug build, on a busy machine. It ended before the second death, so a steady stream of them was not measured.
 
-**Tests.** `expiry::a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted` in the simulator, and the cases of G2340 in `cases/long_waits.py`.
+**Tests.** `expiry::a_purge_waits_for_a_dead_client_only_until_it_may_be_evicted` in the simulator, and the cases of G2340 in `cases/failures/long_waits.py`.
 At first the simulator's test also passed without the mend, since scripted scenes evict after 45 s whoever waits. It now has the real limit.

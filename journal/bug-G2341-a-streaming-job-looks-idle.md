@@ -9,4 +9,4 @@ State: mended
 **Mend.** A report also has the bytes read and written, and the time that calls waited. The ten busiest are chosen with 64 KiB counting as a request. Limits still count only requests.
 A read is charged to whoever opened the file, since the kernel's read-ahead names no caller. A call is charged when it ends, and for a second at most, so a stall shows in `rankfs status` and the log, not here.
 
-**Test.** The case of G2341 in `cases/long_waits.py`.
+**Test.** The case of G2341 in `cases/failures/long_waits.py`.

@@ -6,4 +6,4 @@ State: mended
 
 **Mend.** `rankfs mount --replace` ([548](548-a-mount-is-handed-to-a-new-process.md)).
 
-**Test.** `cases/replacing.py`, `cases/large_mounts.py`, and `cases/run --under replaced`, which repeats any case while its mounts are replaced every second.
+**Test.** `cases/upgrades/replacing.py`, `cases/upgrades/large_mounts.py`, and `cases/run --under replaced`, which repeats any case while its mounts are replaced every second.

@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** [The monitors tell Ceph](235-telling-ceph-of-a-silent-osd.md).
 
-**Test.** `cases/silent_osds.py`, on a Ceph that would wait for ten minutes, and `monitor/src/osds/tests.rs`.
+**Test.** `cases/store/silent_osds.py`, on a Ceph that would wait for ten minutes, and `monitor/src/osds/tests.rs`.

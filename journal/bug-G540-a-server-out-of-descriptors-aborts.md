@@ -10,4 +10,4 @@ With a limit of 300 and 500 clients on one machine, two successors in eight did 
 **Mend.** A daemon stops accepting while up to 1,024 descriptors are still free. The clients beyond that wait, as those beyond the limit did.
 Eight takeovers under that limit then had no abort and no warning about Ceph. Lowering the limit of a running server to less than it has open still aborts it.
 
-**Test.** The case of G540 in `cases/descriptors.py` counts what is left.
+**Test.** The case of G540 in `cases/failures/descriptors.py` counts what is left.

@@ -16,7 +16,7 @@ State: partly mended
 
 **Tried and failed.** For a file with several names, the bind followed to the next name that was found ([the patch](bug-H1415-follow-any-name.patch)). The open case passed. But if the job first used a link that had been there all along, the bind went onto that, and the renamed file was writable as before. Nothing records which name came from which, so it stays out.
 
-**Test.** The cases of H1415 in `cases/binds.py`, which fail without their mends. `a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace` is expected to fail.
+**Test.** The cases of H1415 in `cases/mounts/binds.py`, which fail without their mends. `a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace` is expected to fail.
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
 

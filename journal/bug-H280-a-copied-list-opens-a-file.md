@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** Lists are kept and enforced, default ones too ([186](186-where-an-access-list-lives.md)). A tool that is not asked to copy them, such as plain `rsync -a`, still widens the copy, as it does on ext4. Files that arrived before keep their wide mode.
 
-**Test.** `cases/acls.py`, the differential test, the simulator's `--jobs acls`, and the unit tests of `proto/src/acl.rs`.
+**Test.** `cases/rights/acls.py`, the differential test, the simulator's `--jobs acls`, and the unit tests of `proto/src/acl.rs`.
 
 **Cost.** A third trip for each step of a path that is not the caller's own ([187](187-the-kernels-third-trip.md)).

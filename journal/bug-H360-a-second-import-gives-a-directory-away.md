@@ -13,6 +13,6 @@ State: mended
 Refusing every such change needs no note, but would fail each directory that its owner has opened since. Times cannot tell, since the renamer can set the parent's back.
 The note costs one change and one row for each directory, and a request where a program asks an imported directory for an attribute that it lacks. That was not timed. A source with no times of birth, such as NFS, is known by its number alone, which a later directory may get.
 
-**Test.** The cases of H360, in `cases/moving_in_again.py`.
+**Test.** The cases of H360, in `cases/tools/moving_in_again.py`.
 
 **Review.** A private directory was renamed to a name that an access list opens, and to one that a group does. A hard link in the source was also aimed at a file inside it. Nothing was opened.

@@ -1,0 +1,180 @@
+"""A job's own log, whose appends are buffered under a lease."""
+
+import ctypes
+import itertools
+import multiprocessing
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from library.c_library import connect
+from library.mounts import requests
+from library.rig import Cluster, case, staged
+from library.waiting import soon
+
+AS_SLURM_DOES = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+Verdict = tuple[bool, str]
+
+
+def numbered(name: str, count: int) -> list[bytes]:
+    """Some are long enough for the kernel to have cut them, as far as their requests show."""
+    return [f"{name} {n} {'x' * (n * 37 % 600)}\n".encode() for n in range(count)]
+
+
+def lines_of(log: Path) -> list[bytes]:
+    return log.read_bytes().splitlines(keepends=True)
+
+
+def append(log: Path, line: bytes) -> None:
+    with log.open("ab") as file:
+        file.write(line)
+
+
+@contextmanager
+def paused(cluster: Cluster, mount: Path) -> Iterator[None]:
+    cluster.mounts[mount].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.mounts[mount].send_signal(signal.SIGCONT)
+
+
+def writer(log: int, lines: list[bytes]) -> multiprocessing.Process:
+    """A process that has appended these through the descriptor, and stays."""
+    has_written = multiprocessing.Event()
+
+    def write() -> None:
+        for line in lines:
+            os.write(log, line)
+        has_written.set()
+        time.sleep(600)
+
+    process = multiprocessing.Process(target=write, daemon=True)
+    process.start()
+    assert has_written.wait(60)
+    return process
+
+
+@case("B2560")
+def a_jobs_own_log_takes_no_request_for_each_line(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    """One is opened as Slurm does it, and the other has been given a heading."""
+    lines, sent = numbered("job", 3000), []
+    (a / "headed").write_bytes(lines[0])
+    for name, flags, rest in ("slurm", AS_SLURM_DOES, lines), ("headed", os.O_WRONLY | os.O_APPEND, lines[1:]):
+        before, log = requests(a), os.open(a / name, flags)
+        for line in rest:
+            os.write(log, line)
+        os.close(log)
+        sent.append(requests(a) - before)
+    are_whole = lines_of(b / "slurm") == lines_of(b / "headed") == lines
+    return are_whole and max(sent) < 1000, f"{sent} requests for 3,000 lines; whole: {are_whole}"
+
+
+@case("B2560")
+def an_open_log_can_be_followed_from_both_nodes(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
+    for line in lines:
+        os.write(log, line)
+    arrives = soon(lambda: lines_of(b / "log") == lines)
+    os.write(log, b"last\n")
+    size, own = os.fstat(log).st_size, (a / "log").read_bytes()
+    is_own_seen = own == b"".join(lines) + b"last\n" and size == len(own)
+    return arrives and is_own_seen, f"seen elsewhere: {arrives}; seen at once on its own node: {is_own_seen}"
+
+
+@case("B2560")
+def another_nodes_writer_comes_after_the_buffered_lines(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    """It writes at the end that its opening has shown. From then on, each append is seen at once."""
+    lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
+    for line in lines:
+        os.write(log, line)
+    began = time.monotonic()
+    with (b / "log").open("r+b") as other:
+        staged(time.monotonic() - began < 0.9, "the recall may have lapsed")
+        other.seek(0, os.SEEK_END)
+        other.write(b"other\n")
+    for line in lines:
+        os.write(log, line)
+    found = lines_of(b / "log")
+    return found == [*lines, b"other\n", *lines], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A2563")
+def an_opening_that_is_older_than_the_lease_finds_the_true_end(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    ways: dict[str, Callable[[int], int]] = {
+        "seek": lambda other: os.lseek(other, 0, os.SEEK_END),
+        "fstat": lambda other: os.fstat(other).st_size,
+        "read": lambda other: len(os.read(other, 1 << 20)),
+    }
+    lines, wrong = numbered("job", 6), []
+    for (way, find_end), direct in itertools.product(ways.items(), (0, os.O_DIRECT)):
+        name = f"{way}-{direct}"
+        log, other = os.open(a / name, AS_SLURM_DOES), os.open(b / name, os.O_RDWR | direct)
+        for line in lines:
+            os.write(log, line)
+        os.pwrite(other, b"other\n", find_end(other))
+        os.close(other)
+        os.close(log)
+        wrong += [name] if lines_of(b / name) != [*lines, b"other\n"] else []
+    return not wrong, f"lines were overwritten after: {wrong}"
+
+
+@case("C2564")
+def buffered_lines_do_not_undo_a_later_time(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    log = os.open(a / "log", AS_SLURM_DOES)
+    for line in numbered("job", 6):
+        os.write(log, line)
+    os.utime(b / "log", (1000, 1000))
+    os.close(log)
+    mtime = (b / "log").stat().st_mtime
+    return mtime == 1000, f"the mtime is {mtime}"
+
+
+@case("A45")
+def only_a_killed_processs_lines_are_dropped_for_a_rerun(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    """Two processes share a log. One is killed while their mount is paused, and another node appends."""
+    log, first, killed, live = (
+        os.open(a / "log", AS_SLURM_DOES),
+        *(numbered(it, 3) for it in ("first", "killed", "live")),
+    )
+    for line in first:
+        os.write(log, line)
+    os.fsync(log)
+    victim = writer(log, killed)
+    for line in live:
+        os.write(log, line)
+    with paused(cluster, a):
+        victim.kill()
+        append(b / "log", b"rerun\n")
+    os.close(log)
+    victim.join()
+    found = lines_of(b / "log")
+    staged(killed[0] not in found[: found.index(b"rerun\n")], "the lines were committed before the pause")
+    return found == [*first, b"rerun\n", *live], f"the log has {[line[:8] for line in found]}"
+
+
+@case("A45")
+def a_killed_jobs_last_lines_are_kept_before_its_reruns(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    script = 'exec >> "$0"; for n in 1 2 3 4 5 6; do echo $n; done; kill -9 $$'
+    subprocess.run(["bash", "-c", script, a / "log"], check=False)
+    append(b / "log", b"rerun\n")
+    found = (b / "log").read_text().split()
+    return found == [*"123456", "rerun"], f"the log has {found}"
+
+
+@case("B2560")
+def the_librarys_position_is_the_end_of_its_buffered_lines(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    library, fs = connect(cluster)
+    log, ends = library.rankfs_open(fs, b"/log", AS_SLURM_DOES, 0o644), []
+    for _ in range(2):
+        for _ in range(5):
+            assert library.rankfs_write(fs, log, b"line\n", ctypes.c_size_t(5), ctypes.c_int64(-1)) == 5
+        append(b / "log", b"other\n")
+        ends.append(library.rankfs_lseek(fs, log, ctypes.c_int64(0), os.SEEK_CUR))
+    text = (b / "log").read_bytes()
+    true_ends = [at + 5 for at in range(len(text)) if text.startswith(b"line\n", at)]
+    return ends == [true_ends[4], true_ends[9]], f"the positions were {ends} in {text!r}"

@@ -1,0 +1,22 @@
+"""Callers of `librankfs.so`."""
+
+import ctypes
+import subprocess
+from pathlib import Path
+
+
+def connect(cluster):
+    library, fs = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p()
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    return library, fs
+
+
+HEADER = Path(__file__).resolve().parents[2] / "include/rankfs.h"
+INCLUDES = ["assert.h", "fcntl.h", "unistd.h", "sys/wait.h", "thread", "filesystem", "fstream", HEADER]
+
+
+def run_program(cluster, source):
+    path, folder = cluster.folder / "program", cluster.binary.parent
+    words = ["g++", "-pthread", "-xc++", "-", "-o", path, f"-L{folder}", "-lrankfs", f"-Wl,-rpath,{folder}"]
+    subprocess.run(words, input="".join(f'#include "{it}"\n' for it in INCLUDES) + source, text=True, check=True)
+    return subprocess.run([path, cluster.folder / "cluster"], timeout=200, cwd=cluster.folder, check=False).returncode

@@ -1,0 +1,1 @@
+"""Callers of which `/proc` shows little, or the wrong thing: rings, and programs of 32 bits."""

@@ -1,0 +1,132 @@
+"""What a release stored, opened by this build. `fixtures/make` says what each archive in `fixtures/` holds."""
+
+import contextlib
+import os
+import signal
+import stat
+import subprocess
+import time
+from pathlib import Path
+
+from library.commands import must
+from library.releases import (
+    FIXTURES,
+    SHAPE,
+    absent_sessions,
+    broken_promises,
+    describe,
+    differences,
+    evict_the_absent,
+    mount_snapshot,
+    unpack,
+)
+from library.rig import case, on
+from library.waiting import soon
+
+
+def evict_the_old_mount(cluster, mount):
+    """Its lock must hold until then. Only on a very slow machine has the lock's rank evicted it by itself."""
+    rival = subprocess.Popen(["flock", "--nonblock", mount / "held/whole", "true"])
+    time.sleep(2)
+    is_stolen = rival.poll() == 0 and any(session["rank"] == 0 for session in absent_sessions(cluster))
+    evict_the_absent(cluster)
+    rival.wait(120)
+    return ["a lock did not outlast the upgrade"] * is_stolen
+
+
+def go_on_working(cluster, mount):
+    """Changes every old file, has the ranks store old and new rows side by side, and reads those after a restart."""
+    tree = mount / "tree"
+    for path in tree.glob("on-*/**/*"):
+        if stat.S_ISREG(path.lstat().st_mode):
+            before = path.read_bytes()
+            with open(path, "ab") as file:
+                file.write(b"more")
+            assert path.read_bytes() == before + b"more", path
+    for directory in list(tree.glob("on-*")):
+        (directory / "new").write_bytes(os.urandom(70_000))
+    must(cluster, "backup", cluster.folder / "backup")
+    subprocess.run(["sync", "--file-system", mount], check=True)
+    written = describe(tree)
+    cluster.unmount()
+    must(cluster, "down"), must(cluster, "journal", "verify"), must(cluster, "up")
+    evict_the_absent(cluster)
+    must(cluster, "check")
+    return [] if describe(cluster.mount("restarted") / "tree") == written else ["a restart changed the tree"]
+
+
+def judge_store(cluster, mount):
+    wrong = evict_the_old_mount(cluster, mount)
+    wrong += differences(cluster, mount / "tree", "present") + broken_promises(cluster, mount)
+    wrong += differences(cluster, mount_snapshot(cluster, "before") / "tree", "snapshot")
+    must(cluster, "check")
+    wrong += go_on_working(cluster, mount)
+    return not wrong, "; ".join(wrong) or "all was read back"
+
+
+def kill_daemons(cluster):
+    for file in (cluster.folder / "cluster/run").glob("*.pid"):
+        # A record may be empty, or name a process that has gone.
+        with contextlib.suppress(OSError, IndexError):
+            pid = int(file.read_text().split()[0])
+            if str(cluster.folder) in Path(f"/proc/{pid}/cmdline").read_text():
+                os.kill(pid, signal.SIGKILL)
+
+
+def add_cases(archive):
+    def of_this_release(function):
+        function.__name__ += "_of_" + archive.name.removesuffix(".tar.xz")
+        return case("E260")(function)
+
+    def as_it_was_left(cluster):
+        unpack(cluster, archive)
+        must(cluster, "journal", "verify")
+        return SHAPE
+
+    def after_killed_starts(cluster):
+        """Each start gets further than the last, from before the first monitor to after the last takeover."""
+        unpack(cluster, archive)
+        for step in range(12):
+            start = subprocess.Popen([*cluster.command, "up"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            time.sleep(0.03 * 1.5**step)
+            start.kill(), start.wait(), kill_daemons(cluster)
+            must(cluster, "down")
+        return SHAPE
+
+    def restored(cluster):
+        unpack(cluster, archive)
+        must(cluster, "restore", cluster.folder / "backup")
+        return SHAPE
+
+    @of_this_release
+    @on(as_it_was_left)
+    def store(cluster, a, b):
+        """The store, the configuration and the credentials work as they are."""
+        return judge_store(cluster, a)
+
+    @of_this_release
+    @on(after_killed_starts)
+    def killed_upgrade(cluster, a, b):
+        """The same, after a dozen starts that were killed."""
+        return judge_store(cluster, a)
+
+    @of_this_release
+    @on(restored)
+    def backup(cluster, a, b):
+        """The backup restores, and its folder takes the next one."""
+        wrong = differences(cluster, a / "tree", "backup") + broken_promises(cluster, a)
+        must(cluster, "check")
+        wrong += go_on_working(cluster, a)
+        return not wrong, "; ".join(wrong) or "all was read back"
+
+
+for fixture in FIXTURES:
+    add_cases(fixture)
+
+
+@case("E260")
+def status_names_the_build_of_mounts_while_there_are_any(cluster, a, b):
+    builds, version = lambda: [it["build"] for it in cluster.status()["mounts"]], cluster.run("--version").stdout
+    is_named = soon(lambda: len(builds()) == 1 and builds()[0] in version)
+    cluster.unmount()
+    return is_named and soon(lambda: not builds()), f"named: {is_named}; afterwards: {builds()}"
