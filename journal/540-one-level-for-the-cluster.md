@@ -3,7 +3,7 @@
 Each release so far stopped every node. Messages were positional, the preamble demanded an equal wire version, and a new daemon wrote the newest formats at once, which an old standby took for damage.
 
 ## The design
-The rank map has a **level**. A release knows its own and the one before, and its daemons keep to the map's. `rankfs upgrade finish` raises it by one swap of the map. [ARCHITECTURE.md](../ARCHITECTURE.md#levels) has the rules.
+The rank map has a **level**. A release knows its own and the one before, and its daemons keep to the map's. `rankfs upgrade finish` raises it by one swap of the map. [The design](../docs/design/upgrades.md#levels) has the rules.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
