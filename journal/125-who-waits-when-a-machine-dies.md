@@ -22,7 +22,7 @@ the rate. The likely cause is the reconnection itself, whose handshakes share th
 That is not proof. Only servers and generators on separate machines can say what is left without it.
 
 **Through mounts it is worse.** With 8 mounts, nodes and a holder at once cost 2.63, 2.73 and 2.72 s, as through the library. But calls to the other rank waited 1.4 to 1.5 s, about as long as the takeover, and no dead node
-had been there. Those jobs share mounts and rename between directories, for which the kernel takes one lock for the whole mount ([compatibility](../docs/compatibility.md#jobs-that-share-a-node)). That would explain it. It was not traced.
+had been there. Those jobs share mounts and rename between directories, for which the kernel takes one lock for the whole mount ([compatibility](../docs/faults.md#a-rank-that-is-down)). That would explain it. It was not traced.
 
 One real cause was found by reading. While rank 0 is silent, each step of a path waited 50 ms for it before it asked for a shadow. With a short cache lease that would happen to every client, so a path now waits once. In chaos, with holders paused and killed, a bystander's longest call took 64 and 50 ms before that and 46 ms after, so the gain is small.
 

@@ -24,7 +24,7 @@ so a bystander stood behind up to 768 of its neighbour's. It now takes each user
 
 A later `close` of 262 ms seemed to wait behind a neighbour's commits of small files, which can fill the session's 16 MiB with far fewer than 768 changes. A change now takes a place in its user's share for each 8 KiB (`efe6e6f`).
 
-**What is left.** A user whose own 768 changes are stuck at one rank, waiting for another, has its further changes to the first wait too. [Compatibility](../docs/compatibility.md#jobs-that-share-a-node) says so.
+**What is left.** A user whose own 768 changes are stuck at one rank, waiting for another, has its further changes to the first wait too. [Compatibility](../docs/faults.md#a-rank-that-is-down) says so.
 
 ## What chaos says now
 Runs of 120 s on 8 idle cores. Three of the four machines could not make partitions or move clocks.

@@ -24,4 +24,4 @@ A worker that is killed for its memory, while its parent maps the output, is an 
 | Fail the write | It loses the living parent's byte |
 | Refuse shared mappings | It breaks the programs that use them |
 
-**Choice.** The job waits, which costs time and never an answer. With a standby that is about a second. [Compatibility](../docs/compatibility.md#jobs-that-share-a-node) says what a site can do.
+**Choice.** The job waits, which costs time and never an answer. With a standby that is about a second. [The guide](../docs/faults.md#a-job-that-is-killed) says what a site can do.

@@ -46,7 +46,7 @@ The kernel's checks break a promise, that jobs on other ranks go on while rank 0
 | A dropped group | Closed, but for the millisecond below |
 | Sockets, and pipes for those with no right to them | Closed |
 | Devices | Closed: `-o dev` implies `default_permissions` |
-| inotify; `.` and `..`; the other right to a pipe | Open, unless the site mounts with `default_permissions`. [The compatibility notes](../docs/compatibility.md#jobs-that-share-a-node) say so |
+| inotify; `.` and `..`; the other right to a pipe | Open, unless the site mounts with `default_permissions`. [The compatibility notes](../docs/compatibility.md#permissions-and-access-control-lists) say so |
 
 The kernel's source shows one more. When we refuse a stranger's look-up of a directory that the kernel has cached, it takes the entry for invalid, and detaches what is mounted inside. I could not make Linux 7.3 do that,
 and had no older kernel to try. It is in the notes as a risk.
