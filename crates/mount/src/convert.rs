@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rankfs_client::file::Region;
 use rankfs_fuse::{FileAttr, FileType, INodeNo, LockType, TimeOrNow, Whence};
 use rankfs_proto::{
-    Core, Counts, Errno, Ino, Kind, Timestamp,
+    Core, Counts, Ino, Kind, Timestamp,
     lock::{FileLock, LockFamily, LockMode},
     ops::{SetAttr, SetTime},
 };
@@ -38,10 +38,6 @@ pub fn region(whence: Whence) -> Region {
         Whence::Data => Region::Data,
         Whence::Hole => Region::Hole,
     }
-}
-
-pub fn errno(errno: Errno) -> rankfs_fuse::Errno {
-    rankfs_fuse::Errno::from_i32(errno as i32)
 }
 
 /// For an answer that has no node id. Even the mount's top shows its own number, as it does on any other mount.

@@ -29,8 +29,6 @@ use crate::{
     stop::STATE,
 };
 
-/// The kernel also reads this much around each fault in a mapping, so more would slow random access. See journal 201.
-pub const READ_AHEAD_BYTES: u32 = 512 << 10;
 /// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,
 /// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](CAPABILITIES), and
 /// releases are answered at once. That leaves the writing back of mapped pages.

@@ -17,9 +17,7 @@ mod dispatch;
 mod fuse;
 mod groups;
 mod handles;
-mod helper;
 mod keeper;
-mod kernel_cache;
 mod live;
 mod options;
 mod outsiders;
@@ -48,6 +46,7 @@ pub use quotas::quotas;
 use rankfs_callers as callers;
 use rankfs_client::Client;
 use rankfs_fuse::Session;
+use rankfs_kernel_cache::{self as kernel_cache, helper};
 use rankfs_proto::{
     Caller, Core, Errno, Handle, Kind,
     access::{READ, WRITE},
@@ -198,7 +197,7 @@ impl Mount {
         let estate =
             Estate { shared, traits, entry, baton, tripwire, sign_of_life: sign_of_life.ok(), listener };
         estate.connect(&session, &keeper)?;
-        if let Err(error) = estate.entry.set_read_ahead(dispatch::READ_AHEAD_BYTES) {
+        if let Err(error) = estate.entry.set_read_ahead(kernel_cache::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }
         let start = Some(Start { accepts_unsaved_syncs, fallback });

@@ -2,5 +2,5 @@
 
 pub mod answer;
 pub mod attach;
-pub mod readers;
-pub mod table;
+
+pub use crate::kernel_cache::{mount_table as table, readers};

@@ -38,10 +38,7 @@ use rustix::{
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
 
-pub use self::{
-    ledger::Ledger,
-    process::{LONGEST_LIFE, run_keeper},
-};
+pub use self::{ledger::Ledger, process::run_keeper};
 use crate::succession::Baton;
 use crate::{fuse::table::Mounted, helper::abort_switch};
 

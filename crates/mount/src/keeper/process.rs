@@ -35,12 +35,10 @@ use super::{
     sweepers::{Source, Sweepers},
 };
 use crate::callers::MAX_TRANSFER_BYTES;
-use crate::succession::Baton;
+use crate::{helper::KEEPERS_LONGEST_LIFE as LONGEST_LIFE, succession::Baton};
 
 /// Longer than any deadline that a client gives a change.
 const LONGEST_HOLD: Duration = Duration::from_secs(34);
-/// After the mount's death. Its locks pass on when it is evicted, a second later at the earliest.
-pub const LONGEST_LIFE: Duration = Duration::from_secs(44);
 /// For the mount's files to close, which shows that none of its threads can send another change.
 const LONGEST_EXIT: Duration = Duration::from_secs(1);
 /// If they have not closed, a thread is stuck in a notice, and may have locked what a sweeper needs.

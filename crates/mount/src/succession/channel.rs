@@ -19,17 +19,11 @@ use rustix::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::kernel_cache::parts::{Parts, decode, encode};
+
 const MOST_FILES: usize = 32;
 /// A socket's limit on time is for each part of one call, and not for the whole.
 const LONGEST_WRITE: usize = 128 << 10;
-
-pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    rmp_serde::to_vec_named(value).map_err(io::Error::other)
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    rmp_serde::from_slice(bytes).map_err(io::Error::other)
-}
 
 /// Its calls block.
 pub struct Channel {
@@ -39,6 +33,22 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// Returns how many bytes they have.
+    pub fn send_parts(&mut self, parts: Parts) -> io::Result<usize> {
+        let by_name = parts.into_saved()?;
+        self.send(&Vec::from_iter(by_name.keys()))?;
+        by_name.values().try_fold(0, |sum, bytes| self.send_bytes(bytes).map(|()| sum + bytes.len()))
+    }
+
+    pub fn receive_parts(&mut self) -> io::Result<Parts> {
+        let names: Vec<String> = self.receive()?;
+        names
+            .into_iter()
+            .map(|name| Ok((name, self.receive_bytes()?)))
+            .collect::<io::Result<_>>()
+            .map(Parts::to_load)
+    }
+
     pub fn new(socket: UnixStream) -> Channel {
         Channel { socket, deadline: None }
     }

@@ -17,9 +17,7 @@
 
 mod baton;
 mod channel;
-mod chores;
 mod drain;
-mod parts;
 mod predecessor;
 mod requests;
 mod successor;
@@ -33,12 +31,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     baton::Baton,
-    chores::Chore,
-    parts::{Parts, Table},
     requests::{Listener, Replaced, Wish, replace},
     successor::Predecessor,
     waiter::{WAITER_COMMAND, run_waiter},
 };
+pub use crate::kernel_cache::{chores::Chore, parts::Parts};
 use crate::{Mounted, Traits, fuse::attach::Tripwire, predecessors::SignOfLife, serve::Shared};
 
 /// How a program lets its mount be replaced.

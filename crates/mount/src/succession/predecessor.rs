@@ -160,7 +160,7 @@ impl Estate {
             self.pass(&mut parts);
             parts.pass("open requests", || self.open_requests(), |()| ());
             self.baton.offer(successor);
-            let (saved, sent) = (began.elapsed(), parts.send(&mut channel));
+            let (saved, sent) = (began.elapsed(), channel.send_parts(parts));
             tracing::debug!("at rest after {drained:.1?}, saved after {saved:.1?}, and has sent {sent:?} bytes after {:.1?}", began.elapsed());
             heed(sent.and_then(|_| channel.receive()), &format!("has not taken over within {within:?}"))
         });

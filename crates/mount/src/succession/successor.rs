@@ -119,7 +119,7 @@ impl Mount {
         channel.send(&Report::Ready {
             build: options.succession.as_ref().map_or("", |it| it.build).to_owned(),
         })?;
-        let receiving = spawn_blocking(move || Parts::receive(&mut channel).map(|it| (it, channel)));
+        let receiving = spawn_blocking(move || channel.receive_parts().map(|it| (it, channel)));
         let (parts, mut channel) = receiving.await.map_err(io::Error::from)??;
         estate.inherit(parts)?;
         _ = channel.send(&Report::HasTakenOver);

@@ -16,15 +16,10 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rankfs_fuse::{Errno, FileAttr, FileType, Generation, INodeNo, ReplyEntry, ReplyWrite};
 
-use crate::{
-    kernel_cache::{DROPS_WAIT_FOR_WRITE_BACKS, HELPER_DIRECTORY},
-    serve::Shared,
-};
+use crate::{kernel_cache::DROPS_WAIT_FOR_WRITE_BACKS, serve::Shared};
 
-pub const CANARY: INodeNo = INodeNo(HELPER_DIRECTORY.0 - 1);
-/// For the helper's trial of `syncfs`. Closing the canary itself would wait for its write. Spare ids begin below it.
-pub const TWIN: INodeNo = INodeNo(HELPER_DIRECTORY.0 - 2);
-pub const CONTENTS: [u8; 1] = [0];
+pub use crate::helper::{CANARY, CANARY_CONTENTS as CONTENTS, TWIN};
+
 /// For a vendor's kernel that waits although its release says otherwise. It is long, since a node that is merely busy
 /// would be left with a slow mount for good.
 const PATIENCE: Duration = Duration::from_secs(60);
