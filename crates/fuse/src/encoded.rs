@@ -32,6 +32,12 @@ impl Encoded {
         error
     }
 
+    pub(crate) fn notice(code: i32) -> Encoded {
+        let mut notice = Encoded::empty();
+        notice.header.error = code;
+        notice
+    }
+
     /// None if it is too long.
     pub fn data(bytes: &[u8]) -> Option<Encoded> {
         (bytes.len() <= MAX_BODY).then(|| Encoded::empty().and(bytes))

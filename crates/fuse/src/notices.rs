@@ -14,7 +14,7 @@ use std::{
 
 use zerocopy::IntoBytes;
 
-use crate::{Connection, INodeNo, InitFlags, wire};
+use crate::{Connection, Encoded, INodeNo, InitFlags, RequestId, wire};
 
 #[derive(Clone)]
 pub struct Notifier(pub(crate) Connection);
@@ -24,7 +24,10 @@ impl Notifier {
     /// negative. It waits for each page's lock, and has a dirty one written back first.
     pub fn inval_inode(&self, ino: INodeNo, offset: i64, length: i64) -> io::Result<()> {
         let notice = wire::NotifyInvalInodeOut { ino: ino.0, off: offset, len: length };
-        unless_forgotten(self.send(wire::NOTIFY_INVAL_INODE, [notice.as_bytes(), &[], &[]]))
+        // One comes before each access list. It goes in one piece, since the kernel pins a page for each.
+        let mut whole = Encoded::notice(wire::NOTIFY_INVAL_INODE).and(&notice);
+        let written = rustix::io::write(&self.0, whole.addressed_to(RequestId(0)));
+        unless_forgotten(written.map(drop).map_err(Into::into))
     }
 
     /// Drops a name. It waits for the directory's lock.

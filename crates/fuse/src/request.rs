@@ -97,6 +97,12 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// How long a value a `getxattr` can take.
+    pub fn room_of_getxattr(&self) -> Option<u32> {
+        let get: wire::Xattr = self.arguments().next().ok().filter(|_| self.opcode == Opcode::Getxattr)?;
+        Some(get.size)
+    }
+
     /// The open file of a `getattr` that has one.
     pub fn file_of_getattr(&self) -> Option<FileHandle> {
         let get: wire::GetattrIn = self.arguments().next().ok().filter(|_| self.opcode == Opcode::Getattr)?;

@@ -80,8 +80,9 @@ impl Shared {
                 let attr = self.repeat_attributes(&caller()?, id, request.file_of_getattr())?;
                 Some(Encoded::attr(&NO_CACHING, &attr))
             }
-            Opcode::Getxattr if Which::named(request.name()?.as_bytes()).is_some() => {
-                self.repeat_no_acl(&caller()?, id).then(|| Encoded::error(rankfs_fuse::Errno::ENODATA))
+            Opcode::Getxattr => {
+                let which = Which::named(request.name()?.as_bytes())?;
+                self.repeat_acl(&caller()?, id, which, request.room_of_getxattr()?)
             }
             _ => None,
         }
@@ -142,25 +143,30 @@ impl Shared {
         }
     }
 
-    /// Stands for [`get_acl`](crate::serve::Call::get_acl), for an inode that has no list.
-    fn repeat_no_acl(&self, caller: &Caller, id: INodeNo) -> bool {
+    /// Stands for [`get_acl`](crate::serve::Call::get_acl), unless the list is long.
+    fn repeat_acl(&self, caller: &Caller, id: INodeNo, which: Which, room: u32) -> Option<Encoded> {
+        let answer = |core: &Core| match core.acl(which) {
+            None => Some(Encoded::error(rankfs_fuse::Errno::ENODATA)),
+            Some(list) => Encoded::data(&Some(list.encode()).filter(|bytes| bytes.len() <= room as usize)?),
+        };
         let stored = OWN.with_borrow_mut(|own| {
             own.stored(self, id, clock::instant())?;
             let stored = own.answers[slot_of(id)].as_mut()?;
             if self.kernel_checks_acls {
                 stored.hiding.note_second_trip();
             }
-            Some((stored.attr.core.acls.is_empty(), stored.is_fixed))
+            Some((answer(&stored.attr.core)?, stored.is_fixed))
         });
         let cached = || {
             let node = self.kernel.steady_attributes(id)?.handle;
             match self.client.cached(caller, &Read::Core { node })? {
-                Ok(Value::Core(core)) => Some((core.acls.is_empty(), false)),
+                Ok(Value::Core(core)) => Some((answer(&core)?, false)),
                 _ => None,
             }
         };
-        let Some((true, is_fixed)) = stored.or_else(cached) else { return false };
-        is_fixed || !self.kernel_checks_acls || self.kernel.try_to_forbid_keeping_acl(id, caller.thread.0)
+        let (answer, is_fixed) = stored.or_else(cached)?;
+        (is_fixed || !self.kernel_checks_acls || self.kernel.try_to_forbid_keeping_acl(id, caller.thread.0))
+            .then_some(answer)
     }
 
     /// Whatever the request is about.

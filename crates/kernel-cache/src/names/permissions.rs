@@ -95,8 +95,9 @@ impl Permissions {
 
     /// It can spoil a newer answer, just as one with the old rights can.
     pub fn note_notice(&mut self) {
-        self.note_told_again();
-        self.last_notice = Some(Instant::now());
+        let now = Instant::now();
+        self.told.iter_mut().for_each(|(_, at)| *at = now);
+        self.last_notice = Some(now);
     }
 
     /// For one that it always keeps.
