@@ -206,7 +206,7 @@ impl Shared {
         else {
             return None;
         };
-        if attr.core != stored.attr.core || self.files.has_own_read(node.ino) {
+        if attr.core != stored.attr.core || self.files.awaits_an_openers_look(node.ino) {
             return None;
         }
         let _runtime = self.enter_runtime();
@@ -219,7 +219,7 @@ impl Shared {
         if !has_a_lent_way && !is_within_a_walk {
             self.vouch_for_way_to(id, &mut stored.receipt)?;
         }
-        stored.attr = self.kernel.answer_stat(id, thread, attr);
+        stored.attr = self.kernel.answer_stat(id, thread, self.files.with_own_read(attr, None));
         Some(())
     }
 

@@ -238,17 +238,20 @@ impl Files {
         attr
     }
 
-    /// Whether that could change anything. A later read that would voids the receipts for the inode's attributes.
-    pub fn has_own_read(&self, node: Ino) -> bool {
+    /// Whether that depends on the thread. If not, a note that begins or ends voids the receipts for the inode's attributes.
+    pub fn awaits_an_openers_look(&self, node: Ino) -> bool {
         let notes = self.0.atimes.notes.lock();
-        notes.unanswered.contains_key(&node)
-            || notes.answered.get(&node).is_some_and(|it| it.opener.is_some())
+        [&notes.unanswered, &notes.answered]
+            .iter()
+            .any(|all| all.get(&node).is_some_and(|it| it.opener.is_some()))
     }
 
     /// Before the time of access is set by hand, which an earlier read must not undo.
     pub(super) fn forget_read(&self, node: Ino) {
         let mut notes = self.0.atimes.notes.lock();
-        notes.unanswered.remove(&node);
+        if notes.unanswered.remove(&node).is_some() {
+            self.0.client.machine(|machine| machine.void_receipts_of(node));
+        }
         notes.held.remove(&node);
         notes.answered.remove(&node);
         notes.in_doubt.remove(&node);
@@ -300,7 +303,9 @@ impl Files {
             // The client has stopped, or is shut out.
             _ => Vec::new(),
         };
-        self.0.atimes.notes.lock().on_answer(batch, &left);
+        let mut notes = self.0.atimes.notes.lock();
+        notes.on_answer(batch, &left);
+        self.0.client.machine(|machine| batch.iter().for_each(|note| machine.void_receipts_of(note.node)));
         Some(left)
     }
 
