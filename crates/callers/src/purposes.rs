@@ -44,6 +44,21 @@ const OLDER_PASSING: &[c_long] = &[
 #[cfg(not(target_arch = "x86_64"))]
 const OLDER_PASSING: &[c_long] = &[];
 
+/// They return no attributes, so the kernel asks for a directory's only to check it.
+#[rustfmt::skip]
+const BLIND: &[c_long] = &[
+    SYS_openat, SYS_mkdirat, SYS_linkat, SYS_symlinkat, SYS_unlinkat, SYS_renameat, SYS_renameat2,
+    SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_readlinkat, SYS_chdir,
+];
+#[cfg(target_arch = "x86_64")]
+#[rustfmt::skip]
+const OLDER_BLIND: &[c_long] = &[
+    SYS_open, SYS_creat, SYS_mkdir, SYS_link, SYS_symlink, SYS_unlink, SYS_rmdir, SYS_rename, SYS_chmod, SYS_chown, SYS_lchown,
+    SYS_readlink,
+];
+#[cfg(not(target_arch = "x86_64"))]
+const OLDER_BLIND: &[c_long] = &[];
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Pass,
@@ -122,10 +137,17 @@ impl Glance {
         })
     }
 
+    /// Whether its call surely shows nobody the attributes of a directory. That does not hold under an overlay, which copies them.
+    pub fn shows_no_attributes(&self) -> bool {
+        self.call().is_some_and(|call| call.is_any(BLIND) || call.is_any(OLDER_BLIND))
+    }
+
     fn passing_call(&self) -> Option<SystemCall> {
-        self.call
-            .get_or_init(|| SystemCall::at_first_look(self.thread).ok())
-            .filter(|it| only_passes(it.number))
+        self.call().filter(|it| only_passes(it.number))
+    }
+
+    fn call(&self) -> Option<SystemCall> {
+        *self.call.get_or_init(|| SystemCall::at_first_look(self.thread).ok())
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The kernel asks for them at each step of a path, in the same words as for a `stat`. A `stat` needs the counts and times,
 //! which only the directory's own rank has. A check needs only what other ranks keep shadows of, and must not wait for
-//! rank 0. Nothing tells the two apart but the thread's stack in the kernel, so that is read if
+//! rank 0. Only the thread's call or its stack in the kernel tells the two apart, so those are read if
 //! the rank is slow, or if the directory changes so often that each step would be a request.
 
 use std::{pin::pin, time::Duration};
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::judging::Told;
 use crate::{
-    callers::{self, CHECK},
+    callers::{self, CHECK, Glance},
     convert,
     fuse::answer::{FOR_GOOD, NO_CACHING},
     kernel_cache::{HELPER_DIRECTORY, names::loans::Loans},
@@ -187,6 +187,8 @@ impl Call {
             }
         }
         let is_a_check = match self.mount.loans {
+            // The call is far cheaper to read than the stack.
+            _ if !self.mount.may_be_a_layer() && Glance::at(self.pid).shows_no_attributes() => Ok(true),
             Some(_) => callers::checker_waits_in(self.pid, CHECK).await,
             None => callers::waits_in(self.pid, CHECK).await,
         };
