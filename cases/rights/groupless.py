@@ -1,4 +1,4 @@
-"""The kernel keeps no group for root's busy plain directories, and so asks for no list. Nobody may notice."""
+"""With `-o hide_groups`, the kernel keeps no group for root's busy plain directories, and so asks for no list. Nobody may notice."""
 
 import contextlib
 import ctypes
@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from library.processes import start
-from library.rig import become, case, expected_to_fail, staged
+from library.rig import become, case, on, staged
 from library.rights import ACCESS, FRIEND, GROUP, STRANGER, as_one_of_them, opens, setfacl, verdict, watch
 from library.syscalls import LIBC, outcome
 from library.trips import trips
@@ -17,6 +17,11 @@ from library.waiting import soon
 
 EMPTY_PATH, DONT_SYNC, BASIC = 0x1000, 0x4000, 0x7FF
 NOBODYS_GROUP = 65535
+
+
+def hiding_groups(cluster):
+    cluster.adapt_mount = lambda words: [*words, "-o", "hide_groups"]
+    return []
 
 
 def is_hidden(directory):
@@ -66,6 +71,7 @@ def make_directory(path, mode=0o755):
 
 
 @case("C441")
+@on(hiding_groups)
 def a_strangers_walk_through_roots_directories_takes_one_trip_a_step(cluster, a, b):
     a.chmod(0o755)
     (deep := a / "1/2/3/4/5/6").mkdir(parents=True)
@@ -85,6 +91,7 @@ def a_strangers_walk_through_roots_directories_takes_one_trip_a_step(cluster, a,
 
 
 @case("C441")
+@on(hiding_groups)
 def a_hidden_group_changes_no_answer(cluster, a, b):
     def attempts(path):
         def chmod(mode):
@@ -123,7 +130,6 @@ def a_hidden_group_changes_no_answer(cluster, a, b):
 
 
 @case("C2681")
-@expected_to_fail
 def a_stat_from_memory_shows_the_true_group(cluster, a, b):
     make_directory(a / "dir")
     with busy(a / "dir") as directory:
@@ -157,11 +163,13 @@ def shut_a_friend_out(a, b, turns):
 
 
 @case("C441")
+@on(hiding_groups)
 def a_first_list_counts_at_once_though_the_group_was_hidden(cluster, a, b):
     return shut_a_friend_out(a, b, turns=8)
 
 
 @case("C441")
+@on(hiding_groups)
 def a_first_list_counts_at_once_though_the_group_was_hidden_and_answers_are_slow(cluster, a, b):
     slow = ["strace", "-fqqo/dev/null", f"-p{cluster.mounts[b].pid}", "-etrace=write,writev"]
     with subprocess.Popen([*slow, "-einject=write,writev:delay_enter=1000"], stderr=subprocess.DEVNULL) as tracer:

@@ -132,8 +132,8 @@ impl Shared {
     /// It may send a notice. See [`groupless`](crate::kernel_cache::names::groupless).
     fn with_or_without_group(&self, thread: u32, stored: &mut Stored) -> Option<FileAttr> {
         let attr = shown(&stored.attr);
-        // An overlay would copy it for good, and with no loans each look-up would put the group back.
-        if self.may_be_a_layer() || self.loans.is_none() || stored.is_fixed {
+        // An overlay would copy it for good.
+        if !self.hides_groups || self.may_be_a_layer() || stored.is_fixed {
             Some(attr)
         } else if stored.hiding.hides_from(thread, &stored.attr.core) {
             Some(without_group(attr))

@@ -64,6 +64,12 @@ pub struct Options {
     // the kernel hides none. See journals 187 and 457.
     /// Whether the kernel is told of access control lists. The mount and the ranks go by them anyway.
     acl: Option<bool>,
+    // `hide_groups` is off by default. It saves one of two trips for each step through root's plain directories, which is two fifths
+    // of a pipeline's trips if root owns its software. It is off because `statx` with `AT_STATX_DONT_SYNC` then shows a false group
+    // and mode there, and a root without `CAP_CHOWN` is judged by that group in `chgrp`. It lets nobody in. Turn it on for compute
+    // nodes whose shared software cannot be sealed. See journals 564 and bug-C2681.
+    /// Has the kernel keep no group for a busy directory where that decides nothing, so that it asks for no list.
+    hide_groups: bool,
     // `mmap` is off by default. It matters only on a mount that the kernel does not tell of `sync` and `syncfs`, where it
     // allows shared mappings that can be written, and so SQLite's WAL, LMDB and `numpy.memmap`. It is off because both
     // calls then succeed without saving the stores. Turn it on if programs save those by `msync` or `fsync`, as these three
@@ -89,6 +95,7 @@ impl Options {
             snapshot: None,
             snap: true,
             acl: None,
+            hide_groups: false,
             mmap: false,
             flags: Vec::new(),
             nodiratime: false,
@@ -105,6 +112,7 @@ impl Options {
             ("root_cgroup", "") => self.root_cgroup = true,
             ("lend" | "nolend", "") => self.lend = option == "lend",
             ("acl" | "noacl", "") => self.acl = Some(option == "acl"),
+            ("hide_groups" | "nohide_groups", "") => self.hide_groups = option == "hide_groups",
             ("mmap", "") => self.mmap = true,
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("snap" | "nosnap", "") => self.snap = option == "snap",
@@ -132,6 +140,11 @@ impl Options {
 
     pub(crate) fn lends(&self) -> bool {
         self.lend && !self.is_frozen()
+    }
+
+    /// With no loans, each look-up would put the group back.
+    pub(crate) fn hides_groups(&self) -> bool {
+        self.hide_groups && self.lends()
     }
 
     /// The mount can judge in the kernel's place only if it sees and traces its callers. And a sealed tree's own mount must then

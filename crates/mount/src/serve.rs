@@ -68,6 +68,7 @@ pub struct Shared {
     pub page_cache: Arc<PageCache>,
     /// The kernel's checks of permissions go by access control lists.
     pub kernel_checks_acls: bool,
+    pub hides_groups: bool,
     pub is_root_squashed: bool,
     pub open_files: OpenFiles,
     pub streams: Streams,
@@ -141,6 +142,7 @@ impl Shared {
             client,
             kernel,
             kernel_checks_acls: traits.kernel_checks_acls,
+            hides_groups: options.hides_groups(),
             open_files: OpenFiles::new(),
             streams: Streams::default(),
             open_directories: Handles::new(),
@@ -181,7 +183,7 @@ impl Shared {
             // It is among the open requests.
             canary: _,
             // The successor has its own from its start.
-            kernel_checks_acls: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
+            kernel_checks_acls: _, hides_groups: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
             // These are empty at rest, or only save time.
             waiting: _, closings: _, rehearsals: _, recent_groups: _, kills: _, streams: _,
         } = &**self;

@@ -1,10 +1,10 @@
-//! Spares the kernel its request for an access list, at root's plain directories.
+//! With `-o hide_groups`, spares the kernel its request for an access list at root's plain directories.
 //!
 //! It asks for a list at each check, unless the mode gives the group nothing. If a directory has no list and treats its group like
 //! everybody else, a mode with no rights for a group that has no members means the same. So the kernel is given that to keep, in
 //! answer to a check, which shows it to nobody. Each later answer is true, and follows a notice that has the kernel drop it.
 //!
-//! Whichever of the two the kernel keeps, it judges alike, so a lost race costs only a trip. Other owners' directories are left
+//! Whichever of the two the kernel keeps, it lets the same callers in, so a lost race costs only a trip. Other owners' directories are left
 //! alone, because the capabilities of a user namespace reach an inode only if that maps its group. See journal 564.
 
 use std::sync::LazyLock;
