@@ -5,7 +5,7 @@ import os
 import time
 
 from library.processes import start
-from library.rig import become, case, expected_to_fail
+from library.rig import become, case
 from library.rights import FRIEND, STRANGER
 
 
@@ -47,6 +47,5 @@ def a_busy_directory_that_another_node_closes_lets_nobody_through(cluster, a, b)
 
 
 @case("C2521")
-@expected_to_fail
 def a_busy_directory_that_another_node_opens_refuses_nobody(cluster, a, b):
     return wrong_answers(a, b, 0o755)

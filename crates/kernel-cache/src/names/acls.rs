@@ -13,7 +13,7 @@ use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
 use serde::{Deserialize, Serialize};
 
-use super::links::TAKEN_IN_WITHIN;
+use super::{links::TAKEN_IN_WITHIN, wide_modes::Keeping};
 use crate::{Kernel, callers, nodes::inodes::Known};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -93,6 +93,11 @@ impl Kernel {
                     .news
                     .iter_mut()
                     .for_each(|news| (news.told_to, news.answers_needed) = (Vec::new(), 2));
+                // The helper asks for a list only once it has dealt with its own answer.
+                if matches!(known.permissions.keeping, Keeping::Cleared { .. }) && !self.is_the_helper(thread)
+                {
+                    known.permissions.keeping.note_spoiler();
+                }
                 self.forbid_keeping(id, known, thread);
             }
             must_wait

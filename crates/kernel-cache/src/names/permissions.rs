@@ -4,8 +4,9 @@
 //! judges by the old ones. Three things do that.
 //!
 //! - **An older answer that it takes in late.** Only one can, because it then drops all the rest. So a look-up and
-//!   the check that follows it are enough. A walk's first directory has no look-up, and is walked twice instead.
-//!   That is not always enough, so the mount itself refuses a walk that the new rights keep out (bugs C2520 and C2521).
+//!   the check that follows it are enough. A directory's check often has no look-up, so it waits until the helper has had the
+//!   kernel [keep the new rights](Kernel::make_keep_mode). If the helper cannot get there, the walk is made twice. And the mount
+//!   itself refuses a walk that the new rights keep out (bugs C2520 and C2521).
 //! - **A write.** Those can come without end, so the [`helper`](crate::helper) touches a file that is open.
 //! - **The notice before an [access list](super::acls).** Those pause while there is news, so they count as one late answer.
 
@@ -139,9 +140,11 @@ impl Kernel {
         told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN)
     }
 
-    /// The same, and that this thread would walk again if it were told ESTALE.
+    /// The same though the helper has tried, and that this thread would walk again if it were told ESTALE.
     pub async fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
-        self.may_take_old_permissions(id) && self.has_a_second_walk(pid).await
+        self.may_take_old_permissions(id)
+            && self.inodes.with(id, |known| known.permissions.keeping != Keeping::Surely)
+            && self.has_a_second_walk(pid).await
     }
 
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
@@ -209,7 +212,9 @@ async fn a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_w
     let kernel = Kernel::new(Handle { ino: Ino::ROOT, rank: 0 }, "/".into());
     // That keeps the doubt alive, however slowly the test runs.
     let told_others_at = Some(Instant::now() + Duration::from_secs(3600));
-    kernel.inodes.with(INodeNo::ROOT, |known| known.permissions.told_others_at = told_others_at);
+    kernel.inodes.with(INodeNo::ROOT, |known| {
+        (known.permissions.told_others_at, known.permissions.keeping) = (told_others_at, Keeping::OutOfReach);
+    });
     assert!(kernel.may_judge_by_old_permissions(INodeNo::ROOT, UNSEEN).await);
     let is_spared = async || {
         kernel.note_attempt(UNSEEN).await;

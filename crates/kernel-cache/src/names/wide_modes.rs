@@ -36,6 +36,15 @@ pub enum Keeping {
     OutOfReach,
 }
 
+impl Keeping {
+    /// For a notice that may make the kernel drop the helper's answer, which must then ask again.
+    pub(super) fn note_spoiler(&mut self) {
+        if let Keeping::Cleared { .. } = self {
+            *self = Keeping::Unknown;
+        }
+    }
+}
+
 /// The same as the true mode, unless a list gives somebody more than others have.
 pub fn wide_mode(core: &Core) -> u16 {
     let gained = core.rights_of_the_named() & !core.mode;
@@ -60,9 +69,7 @@ impl Kernel {
     pub fn show_true_mode(&self, id: INodeNo, thread: u32) {
         self.inodes.with(id, |known| {
             // This request is from before the latest change, and its notice may spoil the helper's answer.
-            if let Keeping::Cleared { .. } = known.permissions.keeping {
-                known.permissions.keeping = Keeping::Unknown;
-            }
+            known.permissions.keeping.note_spoiler();
             self.forbid_keeping(id, known, thread);
         });
     }
@@ -111,6 +118,7 @@ impl Kernel {
                 // A path may lead to another directory, such as one that is mounted on this.
                 let is_kept = has_returned && (has_helper_asked || core.kind != Kind::Directory);
                 known.permissions.keeping = if is_kept { Keeping::Surely } else { Keeping::OutOfReach };
+                known.permissions.news.take_if(|_| is_kept && core.kind == Kind::Directory);
             }
         });
         true

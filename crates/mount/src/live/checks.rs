@@ -137,6 +137,13 @@ impl Call {
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
+        if kernel.may_take_old_permissions(id) {
+            if kernel.is_the_helper(pid) {
+                kernel.note_helpers_check(id, &attr.core);
+                return Ok(Some(attr));
+            }
+            kernel.make_keep_mode(id, &attr.core).await;
+        }
         if kernel.may_judge_by_old_permissions(id, pid).await
             && callers::waits_in(pid, WALK).await == Ok(true)
         {
