@@ -23,3 +23,7 @@ State: partly mended
 **Review.** A model that attacked the mends. The refusal ended when the container's first process exited, and never began if the tree was sealed after the rename. Both have cases now. See also [C1419](bug-C1419-a-container-loses-a-files-other-name.md) and [H1420](bug-H1420-a-bind-is-lost-with-its-old-directory.md).
 
 **Since [487](487-refusing-what-cannot-be-kept.md)** a bind follows a file of several names if this node has looked them all up, so the older open case passes. If it has not, the bind is lost and nothing is refused any more, so the container can write by the new name: `a_bind_follows_a_file_with_a_name_that_its_node_has_not_seen` is expected to fail. [489](489-checking-the-proofs-about-names.md) says why this stays listed.
+
+**The refusal is back for that file,** if it has no fewer names than before, and so has been renamed. The container then cannot write by its other names either, which loses nothing. `bec01b4e` refused those too. That case passes as `a_bound_file_with_a_name_that_its_node_has_not_seen_stays_read_only`.
+
+**What is left** is a rename together with the removal of an unseen name. That leaves the same rows as a removal of the bound name, after which the others must stay writable ([C1419](bug-C1419-a-container-loses-a-files-other-name.md)). `so_does_one_that_loses_that_name_too` is expected to fail.

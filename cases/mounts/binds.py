@@ -320,7 +320,14 @@ def a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace(_cluster
 
 
 @case("H1415")
-@expected_to_fail
-def a_bind_follows_a_file_with_a_name_that_its_node_has_not_seen(_cluster, a, b):
+def a_bound_file_with_a_name_that_its_node_has_not_seen_stays_read_only(_cluster, a, b):
     shell(b, "echo good > input; ln input cached")
     return (seen := write_after("mv input renamed", a, b)) == "EROFS", seen
+
+
+@case("H1415")
+@expected_to_fail
+def so_does_one_that_loses_that_name_too(_cluster, a, b):
+    """That leaves the same rows as a removal of the bound name would, if the other were `renamed`."""
+    shell(b, "echo good > input; ln input cached")
+    return (seen := write_after("mv input renamed; rm cached", a, b)) == "EROFS", seen

@@ -3,7 +3,7 @@
 //! When another client renames such a file, its entry is [made to follow](super::bound_entries). But that can fail, and then the
 //! truth about the old name detaches the mount. So if the file has no other name, the container is also refused what the mount
 //! kept it from, for as long as it lives. An `open` does not say by which name it has come, so a file with several names gets
-//! no such refusal. See journals 381, 412 and 487.
+//! that refusal only if it has been renamed and its entry cannot follow. See journals 381, 412 and 487.
 
 use std::{
     sync::Arc,
@@ -140,7 +140,9 @@ impl Shared {
         let (had, links) = (self.kernel.last_counts(id).links.max(1), self.links_now(id).await);
         // Nothing records which name has come from which. Only if the kernel has had them all is the next one surely new.
         let can_follow = links <= Some(had) && self.kernel.count_names_of(id) >= had as usize;
-        if links == Some(0) || !can_follow && had > 1 {
+        // With fewer names, the bound one may simply have been removed.
+        let is_refused = had == 1 || !can_follow && links.is_none_or(|links| links >= had);
+        if links == Some(0) || !can_follow && !is_refused {
             return Some(());
         }
         // A mount is made just after a look-up of its place, so a search that is later than the last will do.
@@ -148,7 +150,7 @@ impl Shared {
         if can_follow && !binds.is_empty() {
             self.note_stranded(id, place, binds.iter().any(|bind| bind.allowed == Allowed::Nothing));
         }
-        if had == 1 {
+        if is_refused {
             self.note_lost(binds, place).await;
         }
         Some(())
