@@ -1,18 +1,23 @@
 """A program that runs on one node cannot be written on another."""
 
+import ctypes
 import errno
+import mmap
 import os
+import select
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
 from pathlib import Path
 
 from library.mounts import mount_in_group_with as mount_with
-from library.rig import by_hand, case, epochs, sync
+from library.rig import by_hand, case, epochs, staged, sync
 from library.running import install, is_unharmed, open_to_write, start
 from library.servers import evict
+from library.syscalls import LIBC
 from library.syscalls import done_or_error as outcome
 
 REFUSED = dict.fromkeys(["open", "open with O_TRUNC", "truncate"], "ETXTBSY")
@@ -295,3 +300,26 @@ def a_snapshots_program_and_the_present_file_do_not_block_each_other(cluster, a,
         job = start(old / "cat")
     shutil.copyfile("/bin/true", a / "cat")
     return is_unharmed(job), f"the job ended with {job.returncode}"
+
+
+@case("B2424")
+def a_script_that_becomes_a_program_as_it_starts_is_not_run_from_anothers_pages(cluster, a, b):
+    """fanotify holds the start between its opening and its first read."""
+    may_refuse, before_a_read, add, remove, allow = 4, ctypes.c_uint64(0x20000), 1, 2, 1
+    (a / "tool").write_text("#!/bin/sh\n")
+    (a / "tool").chmod(0o755)
+    sync(a / "tool")
+    with open(LIBC.fanotify_init(may_refuse | 1, os.O_RDONLY), "r+b", 0) as gate:
+        assert LIBC.fanotify_mark(gate.fileno(), add, before_a_read, -1, bytes(b / "tool")) == 0
+        started = subprocess.Popen(["env", b / "tool"], stderr=subprocess.PIPE, text=True, env={"LC_ALL": "C"})
+        staged(select.select([gate], [], [], 60)[0], "the start was not held")
+        (held,) = struct.unpack_from("i", gate.read(24), 16)
+        LIBC.fanotify_mark(gate.fileno(), remove, before_a_read, -1, bytes(b / "tool"))
+        with open(a / "tool", "r+b", 0) as writer:
+            writer.write(Path("/bin/true").read_bytes())
+            os.fsync(writer.fileno())
+            with open(b / "tool", "rb") as reader, mmap.mmap(reader.fileno(), 4, access=mmap.ACCESS_COPY) as pages:
+                assert pages[:4] == b"\x7fELF"
+                gate.write(struct.pack("iI", held, allow))
+                said = started.communicate()[1]
+    return "Text file busy" in said, f"its start said {said!r}, while another node had it open for writing"

@@ -9,7 +9,7 @@ use lru::LruCache;
 use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, Core, Errno, Handle, Ino, ops::ProgramUse};
 
-use super::{Access, Files, Result};
+use super::{Access, File, Files, Result};
 use crate::Held;
 
 const ELF: &[u8] = b"\x7fELF";
@@ -34,6 +34,12 @@ impl Run {
     /// For the file's first bytes. A script has no lock, so it may have become half a program since it was opened.
     pub fn check_start(&self, start: &[u8]) -> Result<()> {
         if matches!(self, Run::Script) && start.starts_with(ELF) { Err(Errno::TextBusy) } else { Ok(()) }
+    }
+}
+
+impl File {
+    pub fn starts_a_script(&self) -> bool {
+        matches!(self.program, Some(Run::Script))
     }
 }
 

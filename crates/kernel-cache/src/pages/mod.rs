@@ -200,8 +200,17 @@ impl PageCache {
 impl Pages {
     /// For the answer to an `open`, once the file's core has been read. The kernel is always told to keep its pages.
     /// With `needs_new_pages`, none of those may be older than this call.
-    pub async fn open(&self, flags: i32, thread: u32, needs_new_pages: bool) -> Result<Opening> {
-        let mut opening = self.begin_opening(flags);
+    ///
+    /// A script has no lock, and may become half a program before the kernel has read its first line. Only the opening that starts
+    /// it would refuse those bytes, so that one goes round the pages, which another reader can have filled.
+    pub async fn open(
+        &self,
+        flags: i32,
+        thread: u32,
+        needs_new_pages: bool,
+        starts_a_script: bool,
+    ) -> Result<Opening> {
+        let mut opening = self.count_opening(flags, starts_a_script || self.goes_round_cache(flags), true);
         if Access::from_flags(flags).read {
             self.with(|state| state.lease.is_spoilt |= needs_new_pages);
             if !opening.is_direct {
@@ -218,7 +227,7 @@ impl Pages {
     pub fn create(&self, flags: i32) -> Opening {
         let losses = self.cache.files.losses();
         self.with(|state| state.lease.losses = losses);
-        let mut opening = self.begin_opening(flags);
+        let mut opening = self.count_opening(flags, self.goes_round_cache(flags), true);
         if !opening.is_direct {
             let pages = self.clone();
             self.cache.runtime.spawn(async move {
@@ -240,10 +249,6 @@ impl Pages {
     /// Whether no sweep, recall or change of the size is under way.
     pub fn is_at_rest(&self) -> bool {
         !self.with(|state| state.fills.holds > 0 || !state.lease.is_at_rest() || !state.size.is_at_rest())
-    }
-
-    fn begin_opening(&self, flags: i32) -> Opening {
-        self.count_opening(flags, self.goes_round_cache(flags), true)
     }
 
     fn count_opening(&self, flags: i32, is_direct: bool, is_new: bool) -> Opening {

@@ -274,7 +274,9 @@ impl Call {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
-        open.pages = self.pages(id).open(flags, self.pid, open.program.is_some() || pages_hide_reads).await?;
+        let needs_new_pages = open.program.is_some() || pages_hide_reads;
+        open.pages =
+            self.pages(id).open(flags, self.pid, needs_new_pages, open.file.starts_a_script()).await?;
         if !access.read {
             let size = self.mount.files.core_with_own_writes(open.file.handle().ino, core).size;
             self.pages(id).rule_out_ends_before(size).await;
