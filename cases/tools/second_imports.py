@@ -1,9 +1,13 @@
 """A second import brings what the source has gained, and undoes nothing that users have done to the copy."""
 
 import json
+import os
+import signal
+import subprocess
 
 from library.commands import names, shell
-from library.rig import case
+from library.rig import case, expected_to_fail, staged
+from library.waiting import soon
 
 FIRST_RUN = """mkdir -p old/{dir/deep,other}; for name in f g h dir/f dir/deep/f other/f; do echo $name > old/$name; done
     ln -s f old/link; mkfifo old/pipe; ln old/h old/other/h; rankfs import /lab --tree old >&2
@@ -76,3 +80,17 @@ def a_large_directory_has_its_record_in_the_pool(cluster, a, _):
     said = shell(cluster, "refused import /lab --tree old")
     is_well = (totals["copied"], totals["kept"]) == (1, 5) and len(names(a / "lab")) == 1496
     return is_well and "cannot be read" in said and run_again(cluster, "--overwrite")["copied"] == 5, f"{totals} {said}"
+
+
+@case("A2373")
+@expected_to_fail
+def a_second_import_brings_back_nothing_that_a_killed_one_had_brought(cluster, a, _):
+    shell(cluster, "mkdir old; cd old; seq 5000 | xargs touch")
+    with subprocess.Popen([*cluster.command, "import", "/lab", "--tree", cluster.folder / "old"]) as first:
+        soon(lambda: (a / "lab").exists() and os.listdir(a / "lab"))
+        first.kill()
+    arrived = [name for name in os.listdir(a / "lab") if name.isdigit()]
+    staged(first.returncode == -signal.SIGKILL and 0 < len(arrived) < 5000, "it was not killed half way")
+    (a / "lab" / arrived[0]).unlink()
+    run_again(cluster)
+    return not (is_back := (a / "lab" / arrived[0]).exists()), f"the removed name is back: {is_back}"
