@@ -17,12 +17,12 @@
  * On a full store, writes give -ENOSPC. Bytes that had been accepted are kept in memory until there is room,
  * and closes and syncs give -ENOSPC meanwhile. rankfs_disconnect waits until they have landed. To give them up,
  * remove or empty their file. A client's first write waits until it has reached the data pool, and gives -EIO
- * if that is not set up for it. On RADOS, a program can crash if one thread exits while another is in that wait.
+ * if that is not set up for it. On RADOS, exit waits for a connection to Ceph that is still being made, which
+ * takes 10 s if Ceph is silent. Only the main thread's exit can: another thread's can crash the program then.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
  * that, and give -EIO if it is not there, is a stranger's or cannot reach Ceph.
- * Close a stream that writes through the library too: on RADOS, a first write from within exit's own flush never ends.
  * After those and the last flush of stdio, exit ends the sessions of clients that are still connected, which frees their locks. That
  * takes 2 s at most, and saves no bytes of files that are still open.
  */
@@ -52,6 +52,7 @@ struct rankfs_dirent {
 
 /* `cluster` is the folder with rankfs.toml, or NULL for $RANKFS_CLUSTER or else .rankfs. `credential`
  * is the name of one in that folder, or NULL for "client". The client acts as this process's user.
+ * It first reads the data pool's list of revoked monitors, and waits 2 s for that at most.
  * It gives EMFILE or EAGAIN if the process is nearly out of descriptors or threads. */
 int rankfs_connect(const char *cluster, const char *credential, struct rankfs **fs);
 /* Why this thread's last rankfs_connect failed. The text lasts until its next one. */

@@ -1,6 +1,6 @@
 # A108. On RADOS, a program crashes if it exits just after its first large write
 
-State: mended
+State: mended, unless a thread other than the main one exits
 
 **How it showed.** A program wrote 8 MiB through the C library and returned from `main`. It ended with SIGSEGV or SIGABRT, before its exit handler could sync the file.
 
@@ -26,3 +26,9 @@ and `finish_connecting` and the main thread's variable are deleted. The open cas
 The price: a program that writes only small files can no longer do so while Ceph is out of its reach. A `rankfs_statfs` that times out still leaves an attempt running, with no bytes at stake.
 
 **The limit.** A program can still exit while *another* of its threads is within that first write. A tester's did so within 0.3 s of starting four writers, and died of SIGSEGV or SIGABRT in 5 of 70 runs of `bec01b4e`, and in 7 of 70 since. No byte had been accepted. The header now says so.
+
+**A mend for that limit.** The main thread has a variable again, whose end is the only sign of `exit` that comes before the handlers of librados. It waits for an attempt that is under way, and bars new ones, whose transfers then go by the helper ([C2342](bug-C2342-a-first-write-from-exits-flush-hangs.md)).
+The variable is made when the library is loaded, so that thread need never have called it. `a_program_can_exit_during_another_threads_first_write` lost 20 of 24 programs on `968c2e3c`, and none now. The older cases hide Ceph's configuration during `rankfs_connect`, which would otherwise leave them nothing to stage.
+
+**What is left.** A thread other than the main one calls `exit` while a third is connecting. Its variables also end when only it does, and glibc says nothing else before it runs the handlers. To make every ending thread wait would hold up `pthread_join` for 10 s in an outage, and would still not bar an attempt that begins just after.
+`but_not_from_a_thread_other_than_the_main_one` is expected to fail.

@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from library.c_library import run_program
+from library.c_library import CONNECT_WITHOUT_CEPH, run_program
 from library.ceph import own_ceph
 from library.rig import case, on, sync
 from library.servers import servers
@@ -29,7 +29,9 @@ int main(int, char **words) {
 }
 """
 
-FORKS_WHILE_CONNECTING = r"""
+FORKS_WHILE_CONNECTING = (
+    CONNECT_WITHOUT_CEPH
+    + r"""
 static struct rankfs *fs;
 static char bytes[1 << 20];
 static int save(struct rankfs *fs, const char *path) {
@@ -44,7 +46,7 @@ static bool librados_is_starting() {
     return false;
 }
 int main(int, char **words) {
-    assert(rankfs_connect(words[1], 0, &fs) == 0);
+    assert(connect_without_ceph(words[1], &fs) == 0);
     std::thread other([] { assert(!save(fs, "/parent")); });
     while (!librados_is_starting()) usleep(100);
     if (!fork()) {
@@ -57,6 +59,7 @@ int main(int, char **words) {
     return rankfs_disconnect(fs) || status;
 }
 """
+)
 
 BLOCKS_A_SIGNAL = r"""
 #include <signal.h>

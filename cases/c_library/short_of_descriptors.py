@@ -1,11 +1,13 @@
 """A program of the C library that has used up its descriptors gets an error, and lives."""
 
-from library.c_library import run_program
+from library.c_library import CONNECT_WITHOUT_CEPH, run_program
 from library.ceph import own_ceph
 from library.rig import case, on
 
 # For each number of free descriptors, a child tries a step, frees the rest, and must then get through.
-SHORT = r"""
+SHORT = (
+    CONNECT_WITHOUT_CEPH
+    + r"""
 #include <sys/resource.h>
 #include <vector>
 static std::vector<int> held;
@@ -21,7 +23,7 @@ static void attempt(const char *cluster, int spare, bool at_the_write) {
     struct rankfs *fs;
     alarm(90);
     if (!at_the_write) leave(spare);
-    bool is_connected = rankfs_connect(cluster, 0, &fs) == 0;
+    bool is_connected = (at_the_write ? connect_without_ceph(cluster, &fs) : rankfs_connect(cluster, 0, &fs)) == 0;
     if (!at_the_write) release();
     assert(is_connected || rankfs_connect(cluster, 0, &fs) == 0);
     if (at_the_write) {
@@ -43,6 +45,7 @@ int main(int, char **words) {
     return deaths;
 }
 """
+)
 
 
 @case("C1900")

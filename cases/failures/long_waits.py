@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 
-from library.rig import MIB, by_hand, case, expected_to_fail, fails, on
+from library.rig import MIB, case, fails
 
 LOCK_AND_EXIT = """
 import ctypes, fcntl, os, sys
@@ -82,19 +82,6 @@ def write_as_a_program_exits(cluster, source, timeout):
 def a_programs_last_writes_come_before_its_goodbye(cluster, a, _):
     write_as_a_program_exits(cluster, WRITE_AS_IT_EXITS, timeout=60)
     return (a / "log").read_text() == "destructor\nstream\n", repr((a / "log").read_text())
-
-
-@case("C2342")
-@expected_to_fail
-@by_hand
-@on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 0])
-def a_first_write_from_the_last_flush_of_stdio_ends(cluster, a, _):
-    only_the_stream = WRITE_AS_IT_EXITS.replace('store(NULL, "destructor\\n", 11);', "")
-    try:
-        write_as_a_program_exits(cluster, only_the_stream, timeout=15)
-    except subprocess.TimeoutExpired:
-        return False, "the program did not end"
-    return (a / "log").read_text() == "stream\n", repr((a / "log").read_text())
 
 
 @case("G630")

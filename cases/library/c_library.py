@@ -13,6 +13,15 @@ def connect(cluster):
 
 HEADER = Path(__file__).resolve().parents[2] / "include/rankfs.h"
 INCLUDES = ["assert.h", "fcntl.h", "unistd.h", "sys/wait.h", "thread", "filesystem", "fstream", HEADER]
+# It stands for `rankfs_connect` at a time when Ceph cannot be reached, so that the first write must start librados.
+CONNECT_WITHOUT_CEPH = r"""
+static int connect_without_ceph(std::string cluster, struct rankfs **fs) {
+    std::filesystem::rename(cluster + "/ceph/ceph.conf", cluster + "/ceph/away");
+    int status = rankfs_connect(cluster.c_str(), 0, fs);
+    std::filesystem::rename(cluster + "/ceph/away", cluster + "/ceph/ceph.conf");
+    return status;
+}
+"""
 
 
 def run_program(cluster, source):

@@ -48,8 +48,8 @@ def start_unwitting_monitor(cluster):
     return start_revoked_monitor(cluster, kit)
 
 
-def issue_with_only_that_monitor(cluster, name):
-    kit = issue(cluster, name)
+def issue_with_only_that_monitor(cluster, name, *words):
+    kit = issue(cluster, name, *words)
     edit(kit, r"(?s)monitors = \[.*?\]", f'monitors = ["{cluster.status()["monitors"][2]["address"]}"]')
     return kit
 
@@ -112,12 +112,34 @@ def no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it(cluster, a, b
 
 
 @case("H1520")
-@expected_to_fail
 def the_c_library_is_not_guided_by_a_revoked_monitor(cluster, a, b):
     node, _ = issue_with_only_that_monitor(cluster, "node"), start_unwitting_monitor(cluster)
     library = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so"))
     status = library.rankfs_connect(bytes(node), None, ctypes.byref(ctypes.c_void_p()))
     return status != 0, f"rankfs_connect gave {status}"
+
+
+@case("H1520")
+def neither_status_nor_an_order_believes_a_revoked_monitor(cluster, a, b):
+    def run(*words):
+        return subprocess.run([cluster.binary, "--cluster", desk, *words], capture_output=True, text=True, check=False)
+
+    desk = issue_with_only_that_monitor(cluster, "desk", "--role", "admin")
+    start_unwitting_monitor(cluster)
+    wait_until(lambda: "no monitor answers" not in run("status").stderr, "that monitor listens")
+    said = [run(*words).stderr for words in (["status"], ["balancer", "off"])]
+    return all("revoked" in it for it in said), str(said)
+
+
+@case("H1520")
+@expected_to_fail
+def a_command_does_without_that_monitor_while_the_data_pool_is_out(cluster, a, b):
+    node, _ = issue_with_only_that_monitor(cluster, "node"), start_unwitting_monitor(cluster)
+    (cluster.folder / "cluster/store/data").rename(cluster.folder / "cluster/store/away")
+    status = subprocess.run(
+        [cluster.binary, "--cluster", node, "fs", "ls", "/"], capture_output=True, check=False
+    ).returncode
+    return status != 0, f"it ended with {status}"
 
 
 @case("H1520")

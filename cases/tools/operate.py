@@ -626,8 +626,13 @@ def exits_as_librados_starts(cluster, b, first="", end=""):
     """The same program makes its first large writes, and returns just after librados has been loaded."""
     save(b / "input", b"x" * MIB)
     said, wait = [], 'while (part == 9 && !dlopen("librados.so.2", RTLD_NOLOAD | RTLD_LAZY)) usleep(500);'
+    # Otherwise it would have started librados as it connected.
+    conf, connect = cluster.ceph / "ceph.conf", "rankfs_connect(words[1], NULL, &fs)"
+    unconnected = CLOSE_AT_EXIT.replace(
+        connect, f'rename("{conf}", "{conf}.away"), {connect}, rename("{conf}.away", "{conf}")'
+    )
     for pause in (0, 5000, 20_000):
-        source = CLOSE_AT_EXIT.replace(
+        source = unconnected.replace(
             "if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause}); {end}"
         ).replace("part = 0", "part = 8")
         try:

@@ -1,9 +1,14 @@
 //! Asking the monitors for the cluster's status, or to act.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
+use rankfs_client::revocations;
 use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{
     Instant, Message, Now, Role,
@@ -11,8 +16,9 @@ use rankfs_proto::{
     level::Newest,
     machine::{Conn, Effect, Event, Machine},
 };
+use rankfs_store::StoreConfig;
 use tokio::{
-    sync::oneshot,
+    sync::{OnceCell, oneshot},
     time::{self, sleep, timeout_at},
 };
 
@@ -21,12 +27,16 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long to hope for the leader's status, once another monitor has given its own.
 const LEADER_PATIENCE: Duration = Duration::from_millis(100);
 const ACTION_PATIENCE: Duration = Duration::from_secs(30);
+/// Less than a client's, since status and orders are needed most when Ceph is in trouble.
+const PATIENCE_WITH_THE_DATA_POOL: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Admin {
     monitors: Vec<String>,
     driver: Driver<MonitorClient>,
+    store: StoreConfig,
+    has_read_revocations: OnceCell<()>,
 }
 
 impl Admin {
@@ -42,15 +52,18 @@ impl Admin {
     }
 
     pub fn open_as(dir: &Path, credential: &str) -> Result<Admin> {
-        let monitors = ClusterConfig::load(dir)?.monitors;
+        let (config, credential) = (ClusterConfig::load(dir)?, Credential::load(dir, credential)?);
         Ok(Admin {
-            monitors,
-            driver: Driver::start(MonitorClient::default(), Credential::load(dir, credential)?, None),
+            monitors: config.monitors,
+            store: config.store.for_credential(&credential.identity().name),
+            has_read_revocations: OnceCell::new(),
+            driver: Driver::start(MonitorClient::default(), credential, None),
         })
     }
 
     /// The leader's view if it answers promptly, and otherwise the newest.
     pub async fn status(&self) -> Result<ClusterStatus> {
+        self.read_revocations().await;
         let ask = |address| async move { (address, self.ask(address, AdminRequest::Status).await) };
         let mut answers: FuturesUnordered<_> = self.monitors.iter().map(String::as_str).map(ask).collect();
         let mut deadline = time::Instant::now() + ANSWER_PATIENCE;
@@ -68,6 +81,7 @@ impl Admin {
 
     /// Each monitor's own answer, if it gives one.
     pub(crate) async fn ask_each(&self, request: AdminRequest) -> Vec<Option<AdminResponse>> {
+        self.read_revocations().await;
         futures::future::join_all(self.monitors.iter().map(|address| self.ask(address, request.clone())))
             .await
     }
@@ -138,6 +152,15 @@ impl Admin {
         }
     }
 
+    /// Must come before any monitor is dialed.
+    async fn read_revocations(&self) {
+        let read = async || {
+            let revoked = revocations::known_to(&self.store, PATIENCE_WITH_THE_DATA_POOL).await;
+            self.driver.with(|asker, _, _| asker.revoked = revoked);
+        };
+        self.has_read_revocations.get_or_init(read).await;
+    }
+
     async fn ask(&self, address: &str, request: AdminRequest) -> Option<AdminResponse> {
         self.driver.with(|asker, now, out| asker.ask(now, address, request, out)).await.ok()
     }
@@ -157,6 +180,7 @@ struct MonitorClient {
     /// By id.
     questions: BTreeMap<u64, Question>,
     last_id: u64,
+    revoked: BTreeSet<String>,
 }
 
 struct Question {
@@ -199,6 +223,10 @@ impl MonitorClient {
 
 impl Machine for MonitorClient {
     type Done = ();
+
+    fn knows_revoked(&self, credential: &str) -> bool {
+        self.revoked.contains(credential)
+    }
 
     fn handle(&mut self, _: Now, event: Event<()>, _: &mut Vec<Effect<()>>) {
         match event {

@@ -30,6 +30,15 @@ static EXITING: OnceLock<(u32, libc::pthread_t)> = OnceLock::new();
 #[unsafe(link_section = ".fini_array")]
 static AT_EXIT: extern "C" fn() = queue_goodbye;
 
+// `exit` first ends its own thread's variables, which is the only sign of it that comes before the handlers of librados.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = watch_for_exit;
+
+thread_local! {
+    static WATCH: Watch = const { Watch };
+}
+
 unsafe extern "C" {
     /// Unlike `atexit`, it does not tie the handler to this library, whose own destructors would run it at once.
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
@@ -53,6 +62,23 @@ impl Drop for Listing {
     }
 }
 
+struct Watch;
+
+impl Drop for Watch {
+    /// Any other thread's variables also end when only that thread does.
+    fn drop(&mut self) {
+        // SAFETY: it has no conditions.
+        if unsafe { libc::gettid() } as u32 == std::process::id() {
+            rankfs_store::begin_exit();
+        }
+    }
+}
+
+/// For each thread that uses the library, since any may be the main one, or become that by a `fork`.
+pub extern "C" fn watch_for_exit() {
+    _ = WATCH.try_with(|_| ());
+}
+
 extern "C" fn queue_goodbye() {
     if !CLIENTS.get().lock().is_empty() {
         // SAFETY: a library that has clients has threads too, and so is never unloaded.
@@ -61,6 +87,8 @@ extern "C" fn queue_goodbye() {
 }
 
 extern "C" fn say_goodbye(_status: c_int, _: *mut c_void) {
+    // The flush holds stdio's list of streams, which the start of librados would wait for.
+    rankfs_store::begin_exit();
     // SAFETY: `exit` would do the same next.
     unsafe { fcloseall() };
     let clients: Vec<_> = CLIENTS.get().lock().iter().map(|(_, listed)| listed.clone()).collect();

@@ -123,6 +123,7 @@ fn run_here<T>(call: impl Future<Output = T>, deferral: &Deferral) -> T {
 /// A thread's variables go in the reverse order of their first use. If ours are made together, no destructor of the
 /// program's can run while only some of them are gone.
 fn make_thread_variables(background: &Handle) {
+    crate::exit::watch_for_exit();
     background.block_on(async {});
     rankfs_net::prepare_caller();
     _ = (rand::rng(), Breach::NoRevoke.planted(), crate::client::CONNECT_ERROR.with(|_| ()));

@@ -77,8 +77,7 @@ impl<M: Machine + Send + 'static> Driver<M> {
 
     /// The last dialed address that would not talk to us, and why. The machine sees only `Closed`.
     pub fn last_refusal(&self) -> Option<(String, Refusal)> {
-        // One revoked peer is no reason to give up on the others.
-        self.shared.last_refusal.lock().clone().filter(|(_, why)| !matches!(why, Refusal::Revoked(_)))
+        self.shared.last_refusal.lock().clone()
     }
 
     /// Ends the listener, the timer and the jobs, and closes every connection. What the machine has

@@ -61,6 +61,8 @@ pub struct Args {
     ///   [no]allow_other          Let every user in. Root's mounts do by default
     ///   dev                      Allow devices
     ///   noacl                    Faster on some kernels, if nobody uses access control lists
+    ///   hide_groups              Faster paths through root's directories, but statx with
+    ///                            AT_STATX_DONT_SYNC can show a false group and mode for those
     ///   async                    Stay fast even where syncfs and umount would then save nothing,
     ///                            as in a container without loop devices
     ///   mmap                     Allow writable shared mappings on such a mount, though only
@@ -207,8 +209,11 @@ fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
 }
 
 fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)> {
-    let mut client =
-        rankfs_client::Options { dies_with_its_callers: true, reads_revocations: true, ..<_>::default() };
+    let mut client = rankfs_client::Options {
+        dies_with_its_callers: true,
+        revocations: Some(rankfs_client::revocations::Reader::Helper),
+        ..<_>::default()
+    };
     let mut options = Options::new(dir.display().to_string());
     options.allow_other = rustix::process::geteuid().is_root();
     let (credentials, others): (Vec<_>, Vec<_>) =

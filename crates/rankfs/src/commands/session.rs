@@ -36,7 +36,7 @@ async fn run_until(
         credential: credential.to_owned(),
         connect_timeout: HINT_AFTER,
         is_command: true,
-        reads_revocations: true,
+        revocations: Some(rankfs_client::revocations::Reader::Helper),
         ..Options::default()
     };
     let client = Client::connect(dir, options).await?;

@@ -53,16 +53,21 @@ const DESCRIPTORS: usize = 24;
 
 pub struct Connection {
     login: Login,
-    current: RwLock<Arc<Pool>>,
+    pool: String,
+    /// None if it was opened once the process was exiting, so that the helper does all.
+    current: RwLock<Option<Arc<Pool>>>,
     watch: Watch,
 }
 
 impl Connection {
     /// It lasts, with a thread that looks after it, for as long as the process.
     pub fn open(login: &Login, pool: &str) -> Result<&'static Self, SetupError> {
-        let current = RwLock::new(connect(login, pool)?);
-        let connection =
-            &*Box::leak(Box::new(Self { login: login.clone(), current, watch: Watch::default() }));
+        let current = RwLock::new(match connect(login, pool) {
+            Err(_) if exit::has_shut_down() => None,
+            connected => Some(connected?),
+        });
+        let (login, pool) = (login.clone(), pool.to_owned());
+        let connection = &*Box::leak(Box::new(Self { login, pool, current, watch: Watch::default() }));
         let keeper = thread::Builder::new().name("rados-watch".into()).spawn(|| connection.keep_working());
         keeper.map_err(|error| SetupError::Wrong(format!("cannot start a thread: {error}")))?;
         Ok(connection)
@@ -76,6 +81,7 @@ impl Connection {
     ) -> Pending<T> {
         let sent = async move {
             let pool = self.current.read().clone();
+            let pool = pool.ok_or_else(|| StoreError::Unknown("the process is exiting".into()))?;
             match select(pin!(operation(pool.clone())), pin!(pool.retired.wait())).await {
                 Either::Left((result, _)) => result,
                 Either::Right(_) => Err(StoreError::Unknown("the connection to Ceph was replaced".into())),
@@ -96,17 +102,17 @@ impl Connection {
         Box::pin(async move {
             match operation.await {
                 Err(StoreError::Unknown(_)) if exit::has_shut_down() => {
-                    let (login, pool) = (self.login.clone(), self.current.read().name.clone());
-                    Errand { login, pool, identity: Some(self.identity()), object, action }.send(input).await
+                    let (login, pool) = (self.login.clone(), self.pool.clone());
+                    Errand { login, pool, identity: self.identity(), object, action }.send(input).await
                 }
                 result => result,
             }
         })
     }
 
-    pub fn identity(&self) -> (Vec<u8>, i64) {
-        let (cluster, pool) = self.current.read().identity;
-        (cluster.into(), pool)
+    pub fn identity(&self) -> Option<(Vec<u8>, i64)> {
+        let (cluster, pool) = self.current.read().as_ref()?.identity;
+        Some((cluster.into(), pool))
     }
 
     fn keep_working(&self) {
@@ -123,7 +129,7 @@ impl Connection {
 
     /// Says whether a connection that answers for this object is now in use.
     async fn examine(&self, object: Option<&str>) -> bool {
-        let old = self.current.read().clone();
+        let Some(old) = self.current.read().clone() else { return true };
         let mut old_answers = pin!(answers(old.clone(), object).fuse());
         let is_answered = within(PATIENCE, &mut old_answers).await;
         if is_answered && !within(PATIENCE, pin!(old.has_lost_a_write(object.unwrap_or_default()))).await {
@@ -143,7 +149,7 @@ impl Connection {
         }
         if is_answered || !within(HEAD_START, old_answers).await {
             tracing::warn!(pool = old.name, "replacing a connection to Ceph that has stopped working");
-            *self.current.write() = new;
+            *self.current.write() = Some(new);
             _ = old.retired.set(()).await;
         }
         true

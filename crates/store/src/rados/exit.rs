@@ -2,6 +2,9 @@
 //!
 //! Exit handlers run in the reverse of the order in which they were registered. Ours is registered after each
 //! connection is made, so it runs before those of librados and OpenSSL.
+//!
+//! Nothing guards a connection that is still being made. So a library [says](begin_exit) when `exit` begins, and librados is
+//! never started after that.
 
 use std::{
     io, thread,
@@ -19,6 +22,8 @@ use crate::{
 
 /// A call to silent monitors blocks for longer. Then the process ends with librados still running.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// An attempt to reach silent monitors takes 10 s.
+const PATIENCE_WITH_AN_ATTEMPT: Duration = Duration::from_secs(15);
 
 /// Whether the process is exiting. Each use of a pool's connection holds it for reading.
 static EXITING: PerProcess<RwLock<bool>> = PerProcess::new(RwLock::default);
@@ -55,12 +60,21 @@ pub fn has_shut_down() -> bool {
     *EXITING.get().read()
 }
 
+/// Waits for a first connection that is being made. If there is still none, only the helper reaches Ceph from now on.
+pub fn begin_exit() {
+    within(PATIENCE_WITH_AN_ATTEMPT, || {
+        let mut exiting = EXITING.get().try_write();
+        let is_connected = !CONNECTED.get().try_lock()?.is_empty();
+        is_connected.then_some(()).or_else(|| exiting.as_mut().map(|exiting| **exiting = true))
+    });
+}
+
 /// It polls, since a writer that queued would stop a reader that takes its lock a second time.
-fn within_patience<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
+fn within<T>(patience: Duration, attempt: impl Fn() -> Option<T>) -> Option<T> {
     let began = Instant::now();
     loop {
         let outcome = attempt();
-        if outcome.is_some() || began.elapsed() > PATIENCE {
+        if outcome.is_some() || began.elapsed() > patience {
             return outcome;
         }
         thread::sleep(Duration::from_millis(1));
@@ -68,8 +82,8 @@ fn within_patience<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
 }
 
 extern "C" fn shut_down() {
-    if within_patience(|| CONNECTED.get().try_lock()).is_some_and(|connected| !connected.is_empty())
-        && let Some(mut exiting) = within_patience(|| EXITING.get().try_write())
+    if within(PATIENCE, || CONNECTED.get().try_lock()).is_some_and(|connected| !connected.is_empty())
+        && let Some(mut exiting) = within(PATIENCE, || EXITING.get().try_write())
     {
         *exiting = true;
         drop(exiting);

@@ -1,4 +1,4 @@
-//! Reading and making objects once `exit` has destroyed librados.
+//! Reading and making objects once `exit` has destroyed librados, or has begun before that was started.
 //!
 //! A program's own exit handlers and static destructors may run after librados's, and may still close its files. That
 //! library cannot be started again in the same process, so each transfer is then made by a run of the `rankfs` program.
@@ -107,7 +107,7 @@ impl Errand {
     fn run(&self, input: Bytes) -> Result<Bytes, StoreError> {
         let store = RadosStore::connect(&self.login, &self.pool)
             .map_err(|error| StoreError::Unknown(error.to_string()))?;
-        if self.identity.as_ref().is_some_and(|it| *it != store.0.identity()) {
+        if self.identity.is_some() && self.identity != store.0.identity() {
             return Err(StoreError::Foreign(format!("the pool {:?} is no longer the same", self.pool)));
         }
         match self.action {
