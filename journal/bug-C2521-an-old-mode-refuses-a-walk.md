@@ -8,11 +8,14 @@ State: mended, unless the helper cannot reach the directory
 
 **Tried.** [A notice between the two walks](bug-C2521-a-notice-between-two-walks.patch), which has the kernel drop all older answers. The case failed as before, I think because its thread seldom gets a second walk. It might help where changes are rare, which was not measured.
 
-**Mend.** The mount cannot allow in the kernel's place, but it can have the kernel take the new mode from somebody else first. For a second after other rights were told, a request for a directory's attributes waits while a notice drops all older answers and the helper walks into that directory.
-Whichever answer the kernel then keeps is new. `-o noacl` already had that step for its wide modes (`make_keep_mode`), so the mend is one more call of it, and a notice for a stranger's list now makes the helper ask again. It covers `access(".")` too.
+**Mend.** The mount cannot allow in the kernel's place, but it can have the kernel take the new mode from somebody else first. For a second after other rights were told, a request for a directory's attributes waits while the helper has that directory checked twice.
+One late answer can spoil the first check, but then all older ones are dropped, so the kernel keeps the second. `-o noacl` already had such a step for its wide modes (`make_keep_mode`). Any notice makes the helper ask again. So its own request for a list is refused, which needs no notice, and its capabilities let it through. The mend covers `access(".")` too.
+
+**A wrong first try** passed the case, and was caught by random changes and calls beside a local disk. It began with a notice, as `-o noacl` did, and then needed one check. But that notice also drops the waiting caller's answer. So where the helper could not get, 36 of 1,259 calls were judged by the old rights, against none before.
+And the helper waited for its list like any caller, which held 3 of 1,324 calls up for a second. Now none of 5,946 was wrong, and the longest took 0.31 s.
 
 **Cost.** One errand of the helper's for each change of a directory's rights that this node meets within a second of its last look. No other call makes another trip.
 
-**What is left.** The helper needs a path from the mount's top or from a bind. If the directory is covered or has been detached, or the helper takes over 2 s, the walk is made twice as before.
+**What is left.** The helper needs a path from the mount's top or from a bind. If the directory is covered or has been detached, or the helper takes over 2 s, the walk is made twice as before. So it is if the mount lacks `CAP_DAC_OVERRIDE`. Under a cover the case was refused 4 times in 350, against 14 in 371 on `968c2e3c`. `so_does_a_busy_ones` is expected to fail.
 
-**Test.** `a_busy_directory_that_another_node_opens_refuses_nobody` was refused 6 times in 389 on `968c2e3c`.
+**Test.** `a_busy_directory_that_another_node_opens_refuses_nobody` was refused 6 times in 389 on `968c2e3c`. `a_quiet_directorys_new_mode_counts_where_the_helper_cannot_get` fails with the first try.

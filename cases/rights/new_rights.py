@@ -2,11 +2,13 @@
 
 import multiprocessing
 import os
+import subprocess
 import time
+from pathlib import Path
 
 from library.processes import start
-from library.rig import become, case
-from library.rights import FRIEND, STRANGER
+from library.rig import become, case, expected_to_fail
+from library.rights import FRIEND, STRANGER, by
 
 
 def wrong_answers(a, b, judged_mode):
@@ -49,3 +51,28 @@ def a_busy_directory_that_another_node_closes_lets_nobody_through(cluster, a, b)
 @case("C2521")
 def a_busy_directory_that_another_node_opens_refuses_nobody(cluster, a, b):
     return wrong_answers(a, b, 0o755)
+
+
+def cover(a, b):
+    """Gives a directory on each node. The second node's helper finds something else at its path."""
+    (a / "top").mkdir()
+    top = os.open(b / "top", os.O_PATH)
+    subprocess.run(["mount", "-t", "tmpfs", "none", b / "top"], check=True)
+    return a / "top", Path(f"/proc/self/fd/{top}")
+
+
+@case("C2521")
+def a_quiet_directorys_new_mode_counts_where_the_helper_cannot_get(cluster, a, b):
+    ours, theirs = cover(a, b)
+    (ours / "dir").mkdir()
+    directory, seen = os.open(theirs / "dir", os.O_PATH), []
+    for mode in (0o711, 0o755) * 10:
+        (ours / "dir").chmod(mode)
+        seen.append(by(FRIEND, lambda: os.access(f"/proc/self/fd/{directory}", os.R_OK)))
+    return seen == [False, True] * 10, str(seen)
+
+
+@case("C2521")
+@expected_to_fail
+def so_does_a_busy_ones(cluster, a, b):
+    return wrong_answers(*cover(a, b), 0o755)

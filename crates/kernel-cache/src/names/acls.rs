@@ -93,11 +93,6 @@ impl Kernel {
                     .news
                     .iter_mut()
                     .for_each(|news| (news.told_to, news.answers_needed) = (Vec::new(), 2));
-                // The helper asks for a list only once it has dealt with its own answer.
-                if matches!(known.permissions.keeping, Keeping::Cleared { .. }) && !self.is_the_helper(thread)
-                {
-                    known.permissions.keeping.note_spoiler();
-                }
                 self.forbid_keeping(id, known, thread);
             }
             must_wait
@@ -107,6 +102,10 @@ impl Kernel {
 
     /// The notice goes under the inode's lock, so that no news can come in between.
     pub(super) fn forbid_keeping(&self, id: INodeNo, known: &mut Known, thread: u32) {
+        // It may spoil the answer that the helper is getting, which must then ask again.
+        if let Keeping::Cleared { .. } = known.permissions.keeping {
+            known.permissions.keeping = Keeping::Unknown;
+        }
         known.permissions.note_notice();
         known.links.note_notice(thread);
         self.drop_pending_answers(id);

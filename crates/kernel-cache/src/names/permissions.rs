@@ -166,6 +166,7 @@ impl Kernel {
                 |at: Instant| known.attr.core.kind == Kind::Directory && at.elapsed() >= TAKEN_IN_WITHIN;
             (id != HELPER_DIRECTORY
                 && known.sealed.as_ref().is_none_or(|node| node.role == Role::Top)
+                && !matches!(known.permissions.keeping, Keeping::Cleared { .. })
                 && known.permissions.news.as_ref().is_none_or(|news| news.is_old())
                 && known.permissions.told_others_at.is_none_or(is_settled))
             .then(|| known.attr.clone())

@@ -26,7 +26,7 @@ pub enum Keeping {
     Surely,
     #[default]
     Unknown,
-    /// It has been made to drop all older answers. So it takes the helper's in, as long as no notice follows.
+    /// It is being made to drop all older answers. So it takes the helper's in, as long as no notice follows.
     Cleared {
         #[serde(with = "ages")]
         at: Instant,
@@ -34,15 +34,6 @@ pub enum Keeping {
     },
     /// The helper could not get there. From now on only answers to checks are wide, and are kept.
     OutOfReach,
-}
-
-impl Keeping {
-    /// For a notice that may make the kernel drop the helper's answer, which must then ask again.
-    pub(super) fn note_spoiler(&mut self) {
-        if let Keeping::Cleared { .. } = self {
-            *self = Keeping::Unknown;
-        }
-    }
 }
 
 /// The same as the true mode, unless a list gives somebody more than others have.
@@ -67,11 +58,7 @@ impl Kernel {
 
     /// The same whatever it keeps.
     pub fn show_true_mode(&self, id: INodeNo, thread: u32) {
-        self.inodes.with(id, |known| {
-            // This request is from before the latest change, and its notice may spoil the helper's answer.
-            known.permissions.keeping.note_spoiler();
-            self.forbid_keeping(id, known, thread);
-        });
+        self.inodes.with(id, |known| self.forbid_keeping(id, known, thread));
     }
 
     pub fn may_keep_an_old_wide_mode(&self, id: INodeNo) -> bool {
@@ -95,7 +82,11 @@ impl Kernel {
     async fn try_to_make_keep_mode(&self, id: INodeNo, core: &Core) -> bool {
         let cleared_at = self.inodes.with(id, |known| {
             if known.permissions.keeping == Keeping::Unknown {
-                self.drop_pending_answers(id);
+                // For a directory the helper's first check does that. A notice would also spoil the answers of those who wait,
+                // which are all that the kernel gets if the helper cannot reach it.
+                if core.kind != Kind::Directory {
+                    self.drop_pending_answers(id);
+                }
                 known.permissions.keeping = Keeping::Cleared { at: Instant::now(), has_helper_asked: false };
             }
             let Keeping::Cleared { at, .. } = known.permissions.keeping else { return None };
@@ -104,7 +95,7 @@ impl Kernel {
         let Some((at, is_open)) = cleared_at else { return false };
         let asking = async {
             match core.kind {
-                Kind::Directory => self.walk(self.directory_path(id)?.join(".")).await.ok(),
+                Kind::Directory => self.walk(self.directory_path(id)?.join("./.")).await.ok(),
                 // A write would spoil the answer to a look-up.
                 _ if is_open => self.helper.touch(id).await.ok(),
                 _ => self.helper.links(id).await.ok().map(drop),
@@ -122,6 +113,12 @@ impl Kernel {
             }
         });
         true
+    }
+
+    /// Whether the thread is the helper's, and the kernel is to take that one's answers in.
+    pub fn is_keeping_mode_by(&self, id: INodeNo, thread: u32) -> bool {
+        self.inodes.with(id, |known| matches!(known.permissions.keeping, Keeping::Cleared { .. }))
+            && self.is_the_helper(thread)
     }
 
     /// For the helper's request, which is about to be answered with the wide form of this mode.

@@ -24,6 +24,10 @@ impl Call {
         let Shared { client, kernel, .. } = &*self.mount;
         let sealed = kernel.sealed(id);
         if self.mount.kernel_checks_acls && sealed.is_none() {
+            // A list needs a notice, which would undo its errand. The kernel keeps no error, and goes on to its capabilities.
+            if kernel.is_keeping_mode_by(id, self.pid) {
+                return Err(Errno::Denied);
+            }
             kernel.forbid_keeping_acl(id, self.pid).await;
         }
         let core = match sealed {

@@ -137,7 +137,7 @@ impl Call {
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
-        if kernel.may_take_old_permissions(id) {
+        if kernel.may_take_old_permissions(id) && callers::overrides_every_mode(std::process::id()) {
             if kernel.is_the_helper(pid) {
                 kernel.note_helpers_check(id, &attr.core);
                 return Ok(Some(attr));
