@@ -363,6 +363,10 @@ impl Clients {
             let wanted =
                 self.client(id).input(cluster, id, |contents, machine, now| contents.poll(now, machine));
             self.client(id).wakes_at = cluster.world.when(node, wanted);
+            while let Some(ino) = self.client(id).contents.next_loss() {
+                let tick = self.record.tick();
+                self.record.discards.push((id, ino, tick));
+            }
             let mut is_at_rest = true;
             while let Some(output) = self.client(id).contents.next_output() {
                 is_at_rest = false;

@@ -94,6 +94,8 @@ pub struct Record {
     /// Appends are buffered only under a lease. So a killed job's may be dropped, and never follow its rerun's.
     pub leases_logs: bool,
     pub losses: Vec<Loss>,
+    /// When a client gave up bytes of a file. That only dates a loss: it takes a trouble to excuse one.
+    pub discards: Vec<(ClientId, Ino, Tick)>,
     /// When each client that has stopped did so.
     pub stops: BTreeMap<ClientId, Tick>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
@@ -204,6 +206,14 @@ impl Record {
         failed.map(|call| (call, &self.openings[call.opening])).filter(move |(_, by)| by.client == client)
     }
 
+    /// When the client last gave up bytes of this change's file while the change was not yet safe, or else 0.
+    fn discarded_at(&self, change: &Call, until: Tick) -> Tick {
+        let Opening { client, ino, .. } = self.openings[change.opening];
+        let span = change.ended..self.settled_at(change).min(until);
+        let own = self.discards.iter().filter(|it| (it.0, it.1) == (client, ino) && span.contains(&it.2));
+        own.map(|&(.., tick)| tick).max().unwrap_or(0)
+    }
+
     /// Whether this `fsync` had an old loss to report that was news to its opening.
     pub fn had_loss_to_report(&self, fsync: &Call) -> bool {
         let opening = &self.openings[fsync.opening];
@@ -217,7 +227,9 @@ impl Record {
             .filter(|call| (call.succeeded() || self.leases_logs) && call.began < fsync.ended);
         let mut writes = writes.map(|write| (write, &self.openings[write.opening]));
         writes.any(|(write, by)| {
-            let mut told = self.failed_syncs(by.client, write.ended..opening.opened);
+            // An `fsync` that failed while the bytes were only held has not told of their loss.
+            let lost_from = write.ended.max(self.discarded_at(write, opening.opened));
+            let mut told = self.failed_syncs(by.client, lost_from..opening.opened);
             matches!(write.action, Action::Write { .. } | Action::Allocate { .. } | Action::Truncate(_))
                 && (by.client, by.ino) == (opening.client, opening.ino)
                 && self.was_at_risk(write)

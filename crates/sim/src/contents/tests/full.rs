@@ -251,6 +251,31 @@ fn an_exit_waits_until_uploads_work_again_whatever_strangers_are_told() {
     assert_eq!(script.contents_on(1, file), Ok(bytes(1, 0..30)));
 }
 
+/// I2684.
+#[test]
+fn a_job_that_was_told_of_held_bytes_is_told_once_more_when_they_are_lost() {
+    let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
+    let (client, file) = (script.ids[0], script.own_file(script.ids[0]));
+    let open = |script: &mut Script, group| {
+        let caller = Caller { process_group: Some(group), ..Caller::root() };
+        script.clients.open(&mut script.cluster, client, caller, 0, file)
+    };
+    (0..1000).for_each(|_| script.clients.fail_next_upload(client));
+    let [early, late] = [1, 2].map(|group| open(&mut script, group));
+    script.perform(early, write(1, 0, 30));
+    script.perform(late, write(2, 30, 30));
+    assert_eq!(script.outcome(early, Action::Fsync), Err(Errno::Io));
+    assert!(script.clients.record.discards.is_empty(), "they are held for the other job");
+    assert_eq!(script.outcome(late, Action::Fsync), Err(Errno::Io));
+
+    for (group, is_news) in [(2, false), (1, true), (1, false)] {
+        let opening = open(&mut script, group);
+        assert_eq!(script.outcome(opening, Action::Fsync).is_err(), is_news);
+        let record = &script.clients.record;
+        assert_eq!(record.had_loss_to_report(record.calls.last().unwrap()), is_news, "the judge disagrees");
+    }
+}
+
 #[test]
 fn a_removal_ends_the_wait_for_failing_uploads() {
     let (mut script, _, exit) = exit_after_failed_uploads(1000);
