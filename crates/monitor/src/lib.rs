@@ -39,7 +39,6 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, osds::Osds};
 
-pub use self::quorum::Gossip;
 use self::{
     goodbyes::Goodbyes,
     map_store::MapStore,
@@ -53,6 +52,7 @@ use self::{
     waits::Waits,
     watch::Watch,
 };
+pub use self::{plan::UNKNOWN_STOLEN_PERCENT, quorum::Gossip};
 
 /// The longest that the monitor goes without looking at its timers.
 const TICK: Duration = Duration::from_millis(100);

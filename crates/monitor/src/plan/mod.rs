@@ -18,6 +18,7 @@ use rankfs_proto::{
     mark,
 };
 
+pub use self::service::UNKNOWN_STOLEN_PERCENT;
 use crate::{
     placement::Nearness,
     record::{RankDetails, Record},

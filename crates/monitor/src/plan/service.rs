@@ -25,6 +25,8 @@ const SILENT_REPLAY_PATIENCE: Duration = Duration::from_secs(8);
 /// second does not.
 const ROBBED_PERCENT: u8 = 25;
 const SPARED_PERCENT: u8 = 10;
+/// What a server reports while it cannot tell. It is then neither robbed nor a refuge.
+pub const UNKNOWN_STOLEN_PERCENT: u8 = (SPARED_PERCENT + ROBBED_PERCENT) / 2;
 /// A rank is handed over for that no sooner than this after its last move, and not to a server that has handed one over
 /// within the second time.
 const STAYS_FOR: Duration = Duration::from_secs(30);
