@@ -59,6 +59,8 @@ pub const BLIND_RENEWALS: u32 = 3;
 
 /// Fewer [delayed](ToRank::Delayed) sessions than this cannot have filled a link's queue with a packet each.
 pub const LEAST_DELAYED_CROWD: u32 = 32;
+/// A client pauses for at most this long for each delayed session that it is told of.
+pub const PAUSE_PER_DELAYED_SESSION: Duration = Duration::from_millis(4);
 
 pub type RequestId = u64;
 
@@ -530,6 +532,7 @@ pub enum ToClient {
         is_moving: bool,
     },
     /// So many sessions have lately said that they are `Delayed`. It answers that, and any renewal while they are a crowd.
+    /// A holder that serves them quickly, or loses no packets, tells of fewer.
     /// With none, it says that the holder has just stood still, so that the renewal shows nothing of the network.
     Delayed {
         sessions: u32,

@@ -11,7 +11,10 @@
 use std::{mem, time::Duration};
 
 use rand::Rng;
-use rankfs_proto::{Instant, mark, session::LEAST_DELAYED_CROWD};
+use rankfs_proto::{
+    Instant, mark,
+    session::{LEAST_DELAYED_CROWD, PAUSE_PER_DELAYED_SESSION},
+};
 
 use super::env::Env;
 
@@ -28,8 +31,6 @@ const LONGEST_EXCESS: Duration = Duration::from_secs(1);
 /// A round trip has an eighth of the say in the delay. After a long pause it has more, so that it takes about this long
 /// to forget a queue that has gone.
 const MEMORY: Duration = Duration::from_secs(4);
-/// The longest pause for each session that is delayed. A link that carries a request in this time is never overfull.
-const PAUSE_PER_SESSION: Duration = Duration::from_millis(4);
 /// A path may have become longer for good, so the quickest round trip is forgotten after once or twice this long.
 const QUICKEST_REMEMBERED: Duration = Duration::from_secs(600);
 
@@ -88,7 +89,7 @@ impl Congestion {
         if !self.is_pausing() {
             return Instant(0);
         }
-        began + self.pause().min(PAUSE_PER_SESSION * self.crowd).mul_f64(share)
+        began + self.pause().min(PAUSE_PER_DELAYED_SESSION * self.crowd).mul_f64(share)
     }
 
     fn pause(&self) -> Duration {

@@ -251,6 +251,11 @@ impl Rank {
         self.may_be_out_of_reach = may;
     }
 
+    /// Its machine is having to send many packets again, or cannot tell.
+    pub fn note_losses(&mut self, now: Instant) {
+        self.sessions.delayed.note_losses(now);
+    }
+
     pub fn counts_silence(&self) -> bool {
         self.sessions.has_lately_counted_silence(self.cx.now.instant)
     }
@@ -341,6 +346,8 @@ impl Rank {
             self.sessions.excuse_isolation(&mut self.cx, late + TICK, self.may_be_out_of_reach);
         }
         self.next_tick = self.cx.now.instant + TICK;
+        let served = self.cx.counters.queries_total + self.cx.counters.changes_total;
+        self.sessions.delayed.note_served(self.cx.now.instant, served);
         self.ticks += 1;
         self.review_waits(TICK + late.min(PAUSE));
         self.coherence.lapse_revokes(&mut self.cx);

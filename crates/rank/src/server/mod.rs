@@ -15,7 +15,7 @@ mod probe;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -122,6 +122,7 @@ pub struct Server {
     serial: u64,
     stalled_micros: Arc<AtomicU64>,
     stolen_percent: Arc<AtomicU8>,
+    loses_few_packets: Arc<AtomicBool>,
     announced: Option<Standing>,
 }
 
@@ -159,6 +160,7 @@ impl Server {
             serial: 0,
             stalled_micros: Arc::default(),
             stolen_percent: Arc::default(),
+            loses_few_packets: Arc::default(),
             announced: None,
         }
     }
@@ -177,6 +179,11 @@ impl Server {
     /// For another thread to keep [`Beacon::stolen_percent`] in.
     pub fn stolen_percent(&self) -> Arc<AtomicU8> {
         self.stolen_percent.clone()
+    }
+
+    /// For another thread to set while it knows that the machine's link is not overfull.
+    pub fn loses_few_packets(&self) -> Arc<AtomicBool> {
+        self.loses_few_packets.clone()
     }
 
     /// Starts a graceful exit. Keep driving the machine until [`Server::is_stopped`].
@@ -538,6 +545,9 @@ impl Machine for Server {
         self.wind_down(now.instant, out);
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
+        }
+        if let Some(rank) = self.post.rank_mut().filter(|_| !self.loses_few_packets.load(Relaxed)) {
+            rank.note_losses(now.instant);
         }
         let may_be_out_of_reach = !self.monitors.most_heard(self.now.awake);
         let wake = self.post.poll(now, may_be_out_of_reach, &mut self.witness, out);

@@ -4,6 +4,7 @@ mod censuses;
 mod crowding;
 mod crowds;
 mod deadlines;
+mod delayed;
 mod rig;
 
 use std::{sync::Arc, time::Duration};

@@ -18,6 +18,7 @@ mod import;
 mod init;
 mod journal;
 mod limit;
+mod losses;
 mod manuals;
 mod mon;
 mod mount;

@@ -89,6 +89,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         tracing::warn!("if a request gets this server killed, its successors will not be warned: {error}");
     }
     super::stalls::count(server.stalled_micros())?;
+    super::losses::watch(server.loses_few_packets())?;
     super::steal::watch(server.stolen_percent())?;
     block_on(async {
         let mut stop = StopRequests::new()?;
