@@ -56,7 +56,7 @@ impl Run {
 
     /// From rows in the order of their writing.
     pub fn from_history(rows: &[Row], block_bytes: usize) -> Run {
-        Run::from_sorted(latest_in_order(rows).into_iter(), block_bytes)
+        Run::from_sorted(latest_in_order(rows), block_bytes)
     }
 
     pub fn bytes(&self) -> usize {

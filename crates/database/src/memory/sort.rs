@@ -4,9 +4,16 @@
 //! keys are never compared. Each row is stood for by one number, which has some bytes of its key. Those are sorted, and
 //! where they tie they are given the next bytes, and sorted again.
 
+use rankfs_proto::prefetch::{prefetch, prefetch_at};
+
 use crate::format::row::{Row, head};
 
 const KEY_BYTES: usize = 11;
+/// In the order of their keys, rows are scattered over a segment that no cache holds. So each is asked for this many rows
+/// ahead of its use, and its place in the list twice as far ahead.
+const AHEAD: usize = 8;
+/// The processor follows a longer row by itself.
+const BYTES_ASKED_FOR: usize = 128;
 
 /// From the top: bytes of the key padded with zeros, how many of them are real, and the row's place in the history.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +41,17 @@ impl Entry {
 }
 
 /// Of rows in the order of their writing, the last for each key, in the order of the keys.
-pub fn latest_in_order<'a>(rows: &[Row<'a>]) -> Vec<Row<'a>> {
+pub fn latest_in_order<'a>(rows: &[Row<'a>]) -> impl Iterator<Item = Row<'a>> {
+    let places = places_of_latest(rows);
+    (0..places.len()).map(move |index| {
+        let ahead = |distance: usize| places.get(index + distance).map(|&place| &rows[place as usize]);
+        ahead(2 * AHEAD).into_iter().for_each(prefetch);
+        ahead(AHEAD).into_iter().for_each(|row| prefetch_at(row.key.as_ptr().addr(), BYTES_ASKED_FOR));
+        rows[places[index] as usize]
+    })
+}
+
+fn places_of_latest(rows: &[Row]) -> Vec<u32> {
     assert!(u32::try_from(rows.len()).is_ok(), "a segment has far fewer rows");
     let mut entries: Vec<_> = (0..rows.len()).map(|place| Entry::new(rows, place, 0)).collect();
     entries.sort_unstable();
@@ -48,13 +65,14 @@ pub fn latest_in_order<'a>(rows: &[Row<'a>]) -> Vec<Row<'a>> {
         let ties = entries[range.clone()].iter().take_while(|entry| entry.key() == first.key()).count();
         let (tied, deeper) = (range.start..range.start + ties, *depth + KEY_BYTES);
         range.start = tied.end;
+        entries.get(tied.end + AHEAD).into_iter().for_each(|entry| prefetch(&rows[entry.place()]));
         if ties > 1 && first.key_goes_on() {
             let group = &mut entries[tied.clone()];
             group.iter_mut().for_each(|entry| *entry = Entry::new(rows, entry.place(), deeper));
             group.sort_unstable();
             pending.push((tied, deeper));
         } else {
-            latest.push(rows[entries[tied.end - 1].place()]);
+            latest.push(entries[tied.end - 1].place() as u32);
         }
     }
     latest
@@ -78,7 +96,7 @@ mod tests {
             let rows: Vec<_> = keys.iter().zip(&values).map(|(key, value)| Row::new(key, Some(value))).collect();
             let mut map = BTreeMap::new();
             rows.iter().for_each(|row| _ = map.insert(row.key, *row));
-            prop_assert_eq!(latest_in_order(&rows), Vec::from_iter(map.into_values()));
+            prop_assert_eq!(Vec::from_iter(latest_in_order(&rows)), Vec::from_iter(map.into_values()));
         }
     }
 }
