@@ -256,6 +256,11 @@ impl Rank {
         self.sessions.delayed.note_losses(now);
     }
 
+    /// How many of those that it inherited are not back yet.
+    pub fn absent_sessions(&self) -> usize {
+        self.coherence.absent().sessions().len()
+    }
+
     pub fn counts_silence(&self) -> bool {
         self.sessions.has_lately_counted_silence(self.cx.now.instant)
     }

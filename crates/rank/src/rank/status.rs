@@ -24,7 +24,7 @@ impl Rank {
             inode_numbers_used_percent: ledger.inode_numbers_used_percent(self.cx.id),
             sessions: self.sessions.numbers().len() as u64,
             delayed_sessions: self.sessions.delayed.count(self.cx.now.instant).into(),
-            absent_sessions: self.coherence.absent().sessions().len() as u64,
+            absent_sessions: self.absent_sessions() as u64,
             sessions_owing_replays: ledger.owe_replays.len() as u64,
             late_witnesses_total: self.cx.outbox.witnesses().late_replies(),
             capabilities: self.upkeep.capabilities as u64,

@@ -32,6 +32,11 @@ const BYTES_PER_FREE_BYTE: usize = 3;
 const GUEST_BYTES: usize = MAX_BYTES / MAX_GUESTS;
 /// The rank is given this much between two looks at the timers.
 const SLICE_BYTES: usize = 256 << 10;
+/// And this much while it lacks more than so many of its sessions. A busy rank's turn takes milliseconds whatever it is given,
+/// so with small slices the last of thousands of clients would wait for seconds, and with it all that its read grants cover.
+/// See journal 585.
+const STORM_SLICE_BYTES: usize = 2 << 20;
+const STORM_FROM_SESSIONS: usize = 128;
 /// For a hello, and for a map that bears it out.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -231,8 +236,9 @@ impl Backlog {
     }
 
     /// Gives the rank one slice. A connection leaves the backlog with the last of its messages.
-    pub fn feed(&mut self, mut deliver: impl FnMut(Event<RankDone>)) {
-        let target = self.bytes.total.saturating_sub(SLICE_BYTES);
+    pub fn feed(&mut self, absent_sessions: usize, mut deliver: impl FnMut(Event<RankDone>)) {
+        let slice = if absent_sessions > STORM_FROM_SESSIONS { STORM_SLICE_BYTES } else { SLICE_BYTES };
+        let target = self.bytes.total.saturating_sub(slice);
         while let Some(&conn) = self.queue.front() {
             if let Some(guest) = self.guests.get_mut(&conn) {
                 guest.peer.take().into_iter().for_each(|peer| deliver(Event::Accepted { conn, peer }));

@@ -543,8 +543,8 @@ impl Machine for Server {
     fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
         self.now.advance(now.instant);
         self.wind_down(now.instant, out);
-        if self.rank().is_some() {
-            self.backlog.feed(|event| self.post.deliver(now, event, out));
+        if let Some(absent_sessions) = self.rank().map(|rank| rank.absent_sessions()) {
+            self.backlog.feed(absent_sessions, |event| self.post.deliver(now, event, out));
         }
         if let Some(rank) = self.post.rank_mut().filter(|_| !self.loses_few_packets.load(Relaxed)) {
             rank.note_losses(now.instant);
