@@ -512,3 +512,19 @@ def a_mount_that_has_stopped_is_not_replaced(cluster, a, b):
     until(lambda: fails(os.write, file, b"x") or fails(os.fsync, file), "it has stopped")
     said = ask(cluster, a, *PATIENT).communicate()[0].strip()
     return "mount it again" in said and fails(os.mkdir, a / "new"), said
+
+
+@case("G2700")
+def a_refusal_beside_a_silent_rank_does_not_last(cluster, a, b):
+    """A job keeps reading new files, so some times of access are still to be sent as the mount tries to come to rest."""
+    paths = [a / str(n) for n in range(200)]
+    [path.write_text("x") for path in paths], sync(paths[-1])
+    files, status = [os.open(path, os.O_RDONLY) for path in paths], cluster.status()
+    servers = [it["pid"] for it in status["ranks"] + status["standbys"]]
+    reader = threading.Thread(target=lambda: [(os.read(file, 1), time.sleep(0.01)) for file in files])
+    [os.kill(pid, signal.SIGSTOP) for pid in servers], reader.start()
+    first = ask(cluster, a).communicate()[0]
+    [os.kill(pid, signal.SIGCONT) for pid in servers], reader.join()
+    staged("has not come to rest" in first, first)
+    second = ask(cluster, a, *PATIENT).communicate()[0]
+    return "is now served" in second, second
