@@ -276,7 +276,9 @@ impl Files {
         self.0.atimes.notes.lock().unanswered.values_mut().for_each(|it| it.opener = None);
         let all_answered = async {
             while !self.0.atimes.notes.lock().unanswered.is_empty() {
-                self.send_reads().await;
+                // By itself, since nobody else would send the notes that it has taken, if it were given up.
+                let files = self.clone();
+                tokio::spawn(async move { files.send_reads().await });
                 sleep(GATHER_FOR / 100).await;
             }
         };
