@@ -1,5 +1,6 @@
 """A second import brings what the source has gained, and undoes nothing that users have done to the copy."""
 
+import ctypes
 import json
 import os
 import signal
@@ -7,6 +8,7 @@ import subprocess
 
 from library.commands import names, shell
 from library.rig import case, expected_to_fail, staged
+from library.syscalls import LIBC, checked
 from library.waiting import soon
 
 FIRST_RUN = """mkdir -p old/{dir/deep,other}; for name in f g h dir/f dir/deep/f other/f; do echo $name > old/$name; done
@@ -85,12 +87,15 @@ def a_large_directory_has_its_record_in_the_pool(cluster, a, _):
 @case("A2373")
 @expected_to_fail
 def a_second_import_brings_back_nothing_that_a_killed_one_had_brought(cluster, a, _):
-    shell(cluster, "mkdir old; cd old; seq 5000 | xargs touch")
-    with subprocess.Popen([*cluster.command, "import", "/lab", "--tree", cluster.folder / "old"]) as first:
-        soon(lambda: (a / "lab").exists() and os.listdir(a / "lab"))
-        first.kill()
-    arrived = [name for name in os.listdir(a / "lab") if name.isdigit()]
-    staged(first.returncode == -signal.SIGKILL and 0 < len(arrived) < 5000, "it was not killed half way")
-    (a / "lab" / arrived[0]).unlink()
+    """fanotify keeps the first run from opening one file, and so from ending."""
+    may_refuse, before_an_opening, add = 4 | 1, ctypes.c_uint64(0x10000), 1
+    shell(cluster, "mkdir -p old/dir; echo f > old/f; echo held > old/dir/held")
+    with open(LIBC.fanotify_init(may_refuse, os.O_RDONLY), "rb", 0) as gate:
+        checked(LIBC.fanotify_mark(gate.fileno(), add, before_an_opening, -1, bytes(cluster.folder / "old/dir/held")))
+        with subprocess.Popen([*cluster.command, "import", "/lab", "--tree", cluster.folder / "old"]) as first:
+            soon((a / "lab/f").exists)
+            first.kill()
+    staged(first.returncode == -signal.SIGKILL, "it was not killed half way")
+    (a / "lab/f").unlink()
     run_again(cluster)
-    return not (is_back := (a / "lab" / arrived[0]).exists()), f"the removed name is back: {is_back}"
+    return not (is_back := (a / "lab/f").exists()), f"the removed name is back: {is_back}"
