@@ -76,6 +76,7 @@ impl Drop for Watch {
 
 /// For each thread that uses the library, since any may be the main one, or become that by a `fork`.
 pub extern "C" fn watch_for_exit() {
+    rankfs_store::expect_any_exit();
     _ = WATCH.try_with(|_| ());
 }
 

@@ -32,8 +32,8 @@ pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
 pub use rados::{
-    CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, begin_exit, has_shut_down,
-    run_exit_helper,
+    CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, begin_exit, expect_any_exit,
+    has_shut_down, run_exit_helper,
 };
 pub use remains::{read_around, remains};
 pub use settings::{replace_file, replace_secret};

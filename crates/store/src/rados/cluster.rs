@@ -68,9 +68,12 @@ unsafe impl Sync for Cluster {}
 impl Cluster {
     pub fn connect(login: &Login) -> Result<Self, SetupError> {
         let (conf, user) = (login.ceph_conf.display(), login.user.as_deref().unwrap_or("admin"));
-        let cluster = Self::configure(ffi::api()?, login).map_err(|error| {
+        let api = ffi::api()?;
+        exit::guard_attempt();
+        let cluster = Self::configure(api, login).map_err(|error| {
             SetupError::Wrong(format!("cannot use {conf} as Ceph's configuration: {error}"))
         })?;
+        exit::guard_attempt();
         // SAFETY: the handle is live.
         check(unsafe { (cluster.api.connect)(cluster.handle) }).map_err(|error| {
             let failure = format!("cannot connect to the Ceph cluster of {conf} as client.{user}: {error}");

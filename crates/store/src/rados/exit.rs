@@ -7,7 +7,9 @@
 //! never started after that.
 
 use std::{
-    io, thread,
+    io,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -27,6 +29,7 @@ const PATIENCE_WITH_AN_ATTEMPT: Duration = Duration::from_secs(15);
 
 /// Whether the process is exiting. Each use of a pool's connection holds it for reading.
 static EXITING: PerProcess<RwLock<bool>> = PerProcess::new(RwLock::default);
+static MAY_EXIT_ANY_TIME: AtomicBool = AtomicBool::new(false);
 static CONNECTED: PerProcess<Mutex<Vec<Connected>>> = PerProcess::new(Mutex::default);
 
 struct Connected {
@@ -58,6 +61,22 @@ pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
 /// Whether only the [helper](super::exit_helper) can reach Ceph. If that fails too, trying again could keep the process from ending.
 pub fn has_shut_down() -> bool {
     *EXITING.get().read()
+}
+
+/// For a library, whose host may call `exit` on any thread.
+pub fn expect_any_exit() {
+    MAY_EXIT_ANY_TIME.store(true, Relaxed);
+}
+
+/// Has `exit` wait for the attempt to connect, before it destroys what librados has made so far.
+pub fn guard_attempt() {
+    extern "C" fn handler() {
+        begin_exit();
+    }
+    if MAY_EXIT_ANY_TIME.load(Relaxed) {
+        // SAFETY: the handler is a function of this library, and runs before it is unloaded.
+        unsafe { libc::atexit(handler) };
+    }
 }
 
 /// Waits for a first connection that is being made. If there is still none, only the helper reaches Ceph from now on.

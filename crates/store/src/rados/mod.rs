@@ -34,7 +34,7 @@ use serde_json::{Value, json};
 
 pub use self::{
     cluster::{Cluster, Login},
-    exit::{begin_exit, has_shut_down},
+    exit::{begin_exit, expect_any_exit, has_shut_down},
     exit_helper::{EXIT_HELPER_COMMAND, glance, run_exit_helper},
     osds::CephOsds,
     users::DataUser,
