@@ -1,6 +1,6 @@
 # B13. Once a mount has been moved, its reads have wrong lengths
 
-State: mended
+State: mended, but for a file that is only mapped, on a detached mount
 
 **How it showed.** After `mount --move`, a quarter to a half of the reads beside a writer had the wrong length.
 
@@ -16,3 +16,6 @@ in the table of mounts.
 **Cost.** A moved mount reads that table at each renewal. Not measured.
 
 **Staged later.** A covered mount's `sendfile` had the right length after another node's truncation: `a_covered_mount_sends_no_more_than_the_file_has`. A mount that has left its namespace was not staged.
+
+**The rest, staged.** After `umount -l`, a file that is still open is right at once, by a lock, an `open` or a wait, since the helper reaches it through `/proc`. One that is only mapped keeps its old size after another node's truncation. A load beyond the end then gives zeros, and not SIGBUS.
+The helper could find it among the processes' mappings, as it does for a write-back. But that look waits for a process's memory, which a page fault holds while its fill waits for this very errand. `a_detached_mounts_mapping_ends_where_its_file_does` is expected to fail.

@@ -20,4 +20,4 @@ State: mended
 
 **What is left.** A reader whose round takes over a third of a second may still not get there, nor one on a node that is itself appending without a rest.
 
-**Test.** `a_distant_reader_reaches_the_end_of_a_busy_log`, and the simulator's `writers_wait_for_a_reader_for_a_second_at_most_and_half_of_the_time`.
+**Test.** `a_distant_reader_reaches_the_end_of_a_busy_log`, and the simulator's `writers_wait_for_a_reader_for_a_second_at_most_and_half_of_the_time`. `so_does_one_that_is_five_times_as_far` is expected to fail.

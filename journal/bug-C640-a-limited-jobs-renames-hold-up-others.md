@@ -26,3 +26,5 @@ So listings escape the limit, as renames did in [C641](bug-C641-failing-renames-
 **Why no whole mend exists.** A mount can slow a job only by putting off an answer. A job that lists through one descriptor sends nothing but requests under the directory's lock. So does one that makes names in its working directory, on a mount whose kernel checks no permissions. Either those wait, or the limit does not hold.
 
 **Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.
+
+`nor_does_one_that_looks_up_new_names_there` shows what is left, and is expected to fail.

@@ -1,5 +1,6 @@
 """Calls that take long in the middle, and what other calls meet meanwhile."""
 
+import ctypes
 import fcntl
 import mmap
 import os
@@ -98,6 +99,21 @@ def a_covered_mount_sends_no_more_than_the_file_has(cluster, a, b):
     finally:
         subprocess.run(["umount", b], check=True)
     return sent == 100, f"{sent} bytes of 100 were sent"
+
+
+@case("B13")
+@expected_to_fail
+def a_detached_mounts_mapping_ends_where_its_file_does(cluster, a, b):
+    """Python's own `mmap` would keep a descriptor, by which the helper could reach the file."""
+    (a / "f").write_bytes(b"x" * 3 * PAGE)
+    map_file, file = ctypes.CDLL(None).mmap, os.open(b / "f", os.O_RDONLY)
+    map_file.restype = ctypes.c_void_p
+    pages = map_file(None, ctypes.c_size_t(3 * PAGE), mmap.PROT_READ, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    os.close(file), ctypes.string_at(pages, 3 * PAGE)
+    subprocess.run(["umount", "-l", b], check=True)
+    os.truncate(a / "f", 100)
+    (reader := start(ctypes.string_at, pages + 2 * PAGE, 1)).join()
+    return reader.exitcode == -signal.SIGBUS, f"a load beyond the end ended with {reader.exitcode}"
 
 
 @case("B310")

@@ -84,3 +84,22 @@ def a_limited_job_that_makes_names_holds_up_no_rename_in_its_directory(cluster, 
     seen = within(15, lambda: [(os.rename(back, there), os.rename(there, back)) for _ in range(3)] and None)
     os.killpg(flood.pid, signal.SIGKILL)
     return seen is None, f"six renames {seen or 'ended'}"
+
+
+@case("C640")
+@expected_to_fail
+def nor_does_one_that_looks_up_new_names_there(cluster, a, _):
+    shell(a, "mkdir shared own; touch shared/file")
+    for number in range(3000):
+        (a / f"shared/{number}").touch()
+    c = cluster.mount("c")
+    cluster.run("limit", "--job", "flood", 1).check_returncode()
+    loops = "for n in $(seq 16); do (while :; do ls -f >/dev/null; stat $RANDOM >/dev/null 2>&1; done) & done; wait"
+    flood = subprocess.Popen(
+        ["bash", "-c", loops], cwd=c / "shared", env={"RANKFS_JOB": "flood"}, start_new_session=True
+    )
+    time.sleep(5)
+    there, back = c / "own/file", c / "shared/file"
+    seen = within(10, lambda: [(os.rename(back, there), os.rename(there, back)) for _ in range(3)] and None)
+    os.killpg(flood.pid, signal.SIGKILL)
+    return seen is None, f"six renames {seen or 'ended'}"
