@@ -18,7 +18,8 @@
  * and closes and syncs give -ENOSPC meanwhile. rankfs_disconnect waits until they have landed. To give them up,
  * remove or empty their file. A client's first write waits until it has reached the data pool, and gives -EIO
  * if that is not set up for it. On RADOS, exit waits for a connection to Ceph that is still being made, which
- * takes 10 s if Ceph is silent. Only the main thread's exit can: another thread's can crash the program then.
+ * takes 10 s if Ceph is silent. But an exit on another thread than the main one can crash the program in the
+ * moment in which librados is loaded, as by the first rankfs_connect.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
