@@ -46,19 +46,8 @@ STEP(fsync) STEP(fdatasync)
 """
 
 
-def back_up(cluster, *words):
-    return run(cluster, "backup", cluster.folder / "backup", *words)
-
-
 def copies(cluster, kind="blocks"):
     return sorted(path for path in (cluster.folder / "backup/contents" / kind).rglob("*") if path.is_file())
-
-
-def restore_from_nothing(cluster, *words):
-    stop(cluster)
-    shutil.rmtree(cluster.folder / "cluster/store")
-    run(cluster, "restore", cluster.folder / "backup", *words)
-    return start(cluster)
 
 
 def fetched(cluster, path, *words):
@@ -221,7 +210,8 @@ def a_restore_that_is_killed_can_be_run_again(cluster, a, _):
     first, stride = map(int, os.environ.get("RESTORE_STEPS", "40 170").split())
     stop(cluster)
     for step in range(first, 10_000, stride):
-        shutil.rmtree(cluster.folder / "cluster/store")
+        # A cluster can be restored only 63 times.
+        shutil.rmtree(cluster.folder / "cluster/store"), (cluster.folder / "cluster/last-restore").unlink(True)
         if not is_killed(cluster, step, "restore", cluster.folder / "backup"):
             break
         kills += 1
@@ -281,6 +271,17 @@ def damage_in_a_table_that_only_older_backups_need_stops_no_new_one(cluster, a, 
         run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
     staged(not any(stored(cluster, table.name) for table in tables), "the tables were never merged")
     [flip(table) for table in tables]
+    back_up(cluster, "--keep", 1)
+    return "is whole" in (said := back_up(cluster, "--verify")), said
+
+
+@case("A2786")
+def a_backup_that_is_told_to_keep_fewer_takes_nothing_on_trust(cluster, a, _):
+    """There are too many rows for it to read them all anyway."""
+    run(cluster, "import", "/many", "--generate", 400_000)
+    (a / "large").write_bytes(os.urandom(IN_A_BLOCK)), back_up(cluster)
+    copies(cluster)[0].unlink()
+    flip(max((cluster.folder / "backup").glob("rank.*.table.*"), key=lambda path: path.stat().st_size))
     back_up(cluster, "--keep", 1)
     return "is whole" in (said := back_up(cluster, "--verify")), said
 
@@ -409,6 +410,16 @@ def a_new_cluster_with_keys_of_its_own_takes_a_backup_unless_it_has_files(cluste
     assert "of the cluster" in refused(cluster, "backup", folder)
     run(cluster, "backup", cluster.folder / "new"), run(cluster, "backup", cluster.folder / "new", "--verify")
     return not wrong, wrong or "all was read back"
+
+
+@case("A2785")
+def backups_that_start_together_have_snapshots_of_their_own(cluster, *_):
+    """One that lost the race for a name used to fail, and its next run removed the winner's snapshot."""
+    for _ in range(10):
+        words = [[*cluster.command, "backup", cluster.folder / name, "--metadata-only", "--keep", "1"] for name in "pqrstuvw"]
+        started = [subprocess.Popen(it, stdout=subprocess.DEVNULL) for it in words]
+        assert [it.wait() for it in started] == [0] * 8
+    return len(names := snapshots(cluster)) == 8, names
 
 
 @case("A2660")

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import stat
 import struct
 import subprocess
@@ -105,6 +106,17 @@ def restore(cluster, *words):
     stop(cluster)
     run(cluster, "restore", cluster.folder / "backup", *words)
     return start(cluster)
+
+
+def restore_from_nothing(cluster, *words):
+    stop(cluster)
+    shutil.rmtree(cluster.folder / "cluster/store")
+    run(cluster, "restore", cluster.folder / "backup", *words)
+    return start(cluster)
+
+
+def back_up(cluster, *words):
+    return run(cluster, "backup", cluster.folder / "backup", *words)
 
 
 def backups(cluster):

@@ -1,14 +1,18 @@
 //! A second copy of the record, for monitors that have all just started and so cannot tell that the first has gone back.
 //!
-//! Holders and epochs can be decided afresh, but ranks, revocations and the level cannot. No monitor takes up a change of those
-//! until this copy has it. Takeovers leave it alone.
+//! Holders and epochs can be decided afresh, but ranks, revocations, the level and the last backups cannot. No monitor takes up
+//! a change of those until this copy has it. Takeovers leave it alone.
 //!
 //! Both copies may go back together. So each such change also leaves its record in a new object, a *sequel*, which is
 //! named after the ranks and revocations that it replaced. Putting older copies back does not take a new object away.
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::{Level, control::Service, token::ClusterKey};
+use rankfs_proto::{
+    Level,
+    control::{GoodBackup, Service},
+    token::ClusterKey,
+};
 use rankfs_store::{Guard, SharedStore, StoreError};
 
 use crate::{map_store::FIRST_EPOCH, record::Record};
@@ -84,14 +88,14 @@ async fn raise(store: &SharedStore, name: &str, stored: &Record) -> Result<(), S
 }
 
 /// What cannot be decided afresh.
-fn lasting_part(record: &Record) -> (ClusterKey, Level, Vec<Service>, &BTreeSet<String>) {
+fn lasting_part(record: &Record) -> (ClusterKey, Level, Vec<Service>, &BTreeSet<String>, &[GoodBackup]) {
     let Record { key, map, .. } = record;
-    (*key, map.level, map.ranks.iter().map(|slot| slot.service).collect(), &map.revoked)
+    (*key, map.level, map.ranks.iter().map(|slot| slot.service).collect(), &map.revoked, record.backups())
 }
 
 /// If two records ever share a name, a sequel is still one that was stored later.
 fn sequel_of(record: &Record) -> String {
-    let (_, _, services, revoked) = lasting_part(record);
+    let (_, _, services, revoked, _) = lasting_part(record);
     let bytes = postcard::to_extend(&(services, revoked), Vec::new()).expect("a record always encodes");
     format!("{SEQUELS}{:08x}", crc32c::crc32c(&bytes))
 }

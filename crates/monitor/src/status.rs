@@ -54,7 +54,8 @@ impl Monitor {
     }
 
     fn backup_info(&self, &GoodBackup { time, has_contents, warn_after }: &GoodBackup) -> BackupInfo {
-        let age_seconds = self.wall.seconds.saturating_sub(time.seconds).max(0).unsigned_abs();
+        // A clock that has been set far back must not silence the warning.
+        let age_seconds = self.wall.seconds.abs_diff(time.seconds);
         BackupInfo { has_contents, age_seconds, warn_after_seconds: warn_after.map(|it| it.as_secs()) }
     }
 

@@ -1,22 +1,55 @@
 //! The objects of all the backups in a folder, for putting single ones back.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use rankfs_database::inspect::RankImage;
 use rankfs_proto::{block::Block, snapshot::Snapshot};
+use rayon::prelude::*;
 
 use super::{
     Destination,
-    contents::{block_file, pack_file},
+    contents::{block_file, copy::lost_packs, pack_file, packs_as_store},
     folder::Folder,
 };
+use crate::frozen::{Frozen, everything, with_threads};
 
 pub struct Copies {
     folder: Folder,
     hashes: BTreeMap<String, u64>,
     packs: BTreeMap<String, u64>,
+    incomplete: Vec<Incomplete>,
     pub snapshots: Vec<Snapshot>,
+}
+
+/// A backup that has lost something. It may have copied a pack that was damaged already.
+struct Incomplete {
+    ranks: Vec<RankImage>,
+    /// Those that no whole backup has, each with its hash.
+    packs: BTreeMap<String, u64>,
+    /// Finding them reads all its tables. None if those cannot be read.
+    damaged: OnceLock<Option<BTreeSet<String>>>,
+}
+
+impl Incomplete {
+    fn sound_pack(&self, folder: &Folder, pack: &str) -> Option<u64> {
+        let hash = *self.packs.get(pack)?;
+        let damaged = self.damaged.get_or_init(|| with_threads(|| self.find_damaged(folder)).ok());
+        (!damaged.as_ref()?.contains(pack)).then_some(hash)
+    }
+
+    fn find_damaged(&self, folder: &Folder) -> Result<BTreeSet<String>> {
+        let (rows, copies) =
+            (Frozen::open(&self.ranks, &folder.as_store())?, packs_as_store(folder, self.packs.clone()));
+        let found = rows.pieces([everything()]).into_par_iter().map(|piece| {
+            lost_packs(&rows, &piece, &self.ranks, &copies, |pack| self.packs.contains_key(pack))
+        });
+        Ok(found.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
 }
 
 impl Copies {
@@ -25,11 +58,19 @@ impl Copies {
         let backups = folder.backups_of(cluster)?;
         ensure!(!backups.is_empty(), "it has no finished backup");
         let snapshots = backups.iter().map(|backup| backup.index.snapshot.clone()).collect();
-        // One that has lost something may have copied a pack that was damaged already.
-        let whole =
-            backups.iter().filter_map(|backup| backup.index.contents.as_ref()).filter(|it| it.lost == 0);
+        let with_contents =
+            backups.iter().filter_map(|it| Some((&it.index.ranks, it.index.contents.as_ref()?)));
+        let (whole, others): (Vec<_>, Vec<_>) = with_contents.partition(|(_, catalog)| catalog.lost == 0);
+        let packs: BTreeMap<_, _> =
+            whole.into_iter().flat_map(|(_, catalog)| catalog.packs.clone()).collect();
+        let incomplete = others.into_iter().map(|(ranks, catalog)| Incomplete {
+            ranks: ranks.clone(),
+            packs: catalog.packs.clone().into_iter().filter(|(pack, _)| !packs.contains_key(pack)).collect(),
+            damaged: OnceLock::new(),
+        });
         Ok(Copies {
-            packs: whole.flat_map(|catalog| catalog.packs.clone()).collect(),
+            incomplete: incomplete.collect(),
+            packs,
             folder,
             snapshots,
             hashes: backups.into_iter().flat_map(|backup| backup.index.objects).collect(),
@@ -42,8 +83,9 @@ impl Copies {
     }
 
     pub fn pack(&self, object: &str) -> Option<Bytes> {
-        let hash = *self.packs.get(object)?;
-        self.folder.read_object(&pack_file(object, hash), hash).ok()
+        let others = self.incomplete.iter().filter_map(|backup| backup.sound_pack(&self.folder, object));
+        let mut hashes = self.packs.get(object).copied().into_iter().chain(others);
+        hashes.find_map(|hash| self.folder.read_object(&pack_file(object, hash), hash).ok())
     }
 
     pub fn block(&self, block: &Block) -> Option<Bytes> {

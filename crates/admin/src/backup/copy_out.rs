@@ -123,8 +123,12 @@ impl CopyOut<'_> {
             let catalog = index.contents.as_ref().filter(|it| it.lineage == lineage && it.lost == 0)?;
             Some((index, catalog))
         });
+        // A new number may give up every older backup at once, and costs a reading of all tables anyway.
+        let keeps_as_before = self.earlier().next_back().is_some_and(|latest| latest.keep == options.keep);
         let trusted = last.filter(|(_, catalog)| {
-            !rereads && snapshot.time.seconds.abs_diff(catalog.begun_afresh.seconds) < TRUST_SECONDS
+            keeps_as_before
+                && !rereads
+                && snapshot.time.seconds.abs_diff(catalog.begun_afresh.seconds) < TRUST_SECONDS
         });
         let reads_all = trusted.is_none()
             || index.ranks.iter().map(RankImage::table_bytes).sum::<u64>() < SMALL_TABLE_BYTES;

@@ -12,10 +12,12 @@ mod fetch;
 mod folder;
 mod home;
 mod index;
+mod last_generation;
 pub(crate) mod lineage;
 mod medium;
 mod meter;
 mod named;
+pub(crate) mod omissions;
 pub(crate) mod orphans;
 pub(crate) mod replaced;
 mod restore;
@@ -127,14 +129,14 @@ async fn back_up_blocking(
     if backups.is_empty() {
         snapshots::ensure_room_for_another_backup(client).await?;
     }
-    let kept_so_far = backups.last().and_then(|latest| latest.index.keep);
-    options.keep = options.keep.or(kept_so_far);
+    options.keep = options.keep.or(backups.last().and_then(|latest| latest.index.keep));
     let keep = options.keep;
     // Only those that leave no place for another snapshot.
     let mut spared = give_up_surplus(client, &folder, &mut backups, Some(NonZeroU16::MAX)).await?;
     folder.keep_only(&backups)?;
 
-    let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
+    // Backups that start together often come here in one millisecond, and each folder knows its snapshots by their names.
+    let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos());
     let has_surplus = keep.is_some_and(|it| backups.len() > it.get().into());
     let noted = folder.note_begun(&name);
     if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
@@ -217,7 +219,7 @@ async fn back_up_blocking(
     }
     let bytes = folder.keep_only(&backups)?;
     // That reads every table and lists every block, so a large folder does it only once a week, or to keep fewer.
-    let sweeps = !options.metadata_only && (has_read_all || keep != kept_so_far);
+    let sweeps = !options.metadata_only && has_read_all;
     if sweeps && let Err(error) = free(&backups) {
         _ = folder.note_damage();
         eprintln!("rankfs: {name} is whole, but no room was freed: run `rankfs backup --verify`: {error:#}");

@@ -41,8 +41,17 @@ impl Named {
         self.blocks.get(&word).is_some_and(|bits| bits & bit != 0)
     }
 
+    /// The blocks, as [`add_words`](Self::add_words) takes them.
+    pub fn words(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.blocks.iter().map(|(&word, &bits)| (word, bits))
+    }
+
+    pub fn add_words(&mut self, words: impl IntoIterator<Item = (u64, u64)>) {
+        words.into_iter().for_each(|(word, bits)| *self.blocks.entry(word).or_default() |= bits);
+    }
+
     pub fn join(mut self, other: Named) -> Named {
-        other.blocks.into_iter().for_each(|(word, bits)| *self.blocks.entry(word).or_default() |= bits);
+        self.add_words(other.blocks);
         self.packs.extend(other.packs);
         self
     }

@@ -28,7 +28,9 @@ use super::{
     folder::Folder,
     home, in_parallel,
     index::Index,
+    last_generation,
     named::Named,
+    omissions,
     replaced::{self, Replaced},
 };
 use crate::{
@@ -96,7 +98,7 @@ pub fn restore(
         // Those were of another authority, and this one may give their names again.
         (index.map.revoked, index.pools) = (Default::default(), pools.places());
     }
-    let generation = next_generation(&pools, &store, &data, &index, &folder)?;
+    let generation = next_generation(&pools, (&store, &data), &index, &folder, last_generation::read(dir)?)?;
 
     for name in index.ranks.iter().flat_map(RankImage::keys) {
         if index.objects.get(&name).is_some_and(|&hash| folder.read_object(&name, hash).is_err()) {
@@ -110,7 +112,7 @@ pub fn restore(
     let verify = |image: &RankImage, look, contents| verify(image, &folder, &left_out, &data, look, contents);
     let first_look = if index.contents.is_some() { Contents::MayBeLost } else { contents };
     let verified =
-        in_parallel("verifying", &index.ranks, |image| Ok(verify(image, Look::AtTheEnd, first_look)?.0));
+        in_parallel("verifying", &index.ranks, |image| Ok(verify(image, Look::AtTheEnd, first_look)?.image));
     index.ranks = verified?;
     if let Some(catalog) = &index.contents {
         if is_adopted {
@@ -144,12 +146,15 @@ pub fn restore(
 
     let epoch = generation.first_epoch();
     // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
-    let named = in_parallel("sealing", &index.ranks, |image| {
+    let sealed = in_parallel("sealing", &index.ranks, |image| {
         // No file needs what only hidden rows point to, but a repacking reads it.
         block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
-        Ok(verify(image, Look::Sealing(epoch), contents)?.1)
+        verify(image, Look::Sealing(epoch), contents)
     })?;
-    let named = named.into_iter().fold(Named::default(), Named::join);
+    let (named, omitted) = sealed.into_iter().fold(Default::default(), |(named, omitted), rank| {
+        (Named::join(named, rank.named), Named::join(omitted, rank.omitted))
+    });
+    omissions::store(&data, generation, &omitted)?;
     let left_over = block_on(data.list_where(Box::new(move |it| named.is_left_over(it))));
     let left_over = left_over.context("cannot list the data pool")?;
     // So may sealing, and until now the cluster could be started.
@@ -177,6 +182,12 @@ pub fn restore(
         block_on(data.guard(&claims::object(generation.0 + 1))).is_err(),
         "another restore has begun meanwhile: let it end, and run one of them again"
     );
+    // A folder that cannot be written must not keep a site from its files.
+    if let Err(error) = last_generation::write(dir, generation) {
+        eprintln!(
+            "rankfs: if the pools are lost again, restore the latest backup, or into a new cluster: {error:#}"
+        );
+    }
     pools.reopen_metadata(&store)?;
     let has_contents = index.contents.is_some();
     let left_out = index.contents.and_then(|it| it.left_out).map(|(trees, _)| trees).unwrap_or_default();
@@ -208,6 +219,14 @@ pub(super) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Res
     Ok(())
 }
 
+/// One rank of a backup, once all its rows have been read.
+struct Verified {
+    image: RankImage,
+    named: Named,
+    /// The blocks that it has looked for in vain, of files that were left out.
+    omitted: Named,
+}
+
 /// Reads all of one rank's rows from the folder, while another thread looks for the contents that they name.
 fn verify(
     image: &RankImage,
@@ -216,8 +235,8 @@ fn verify(
     data: &SharedStore,
     look: Look,
     contents: Contents,
-) -> Result<(RankImage, Named)> {
-    let mut named = Named::default();
+) -> Result<Verified> {
+    let (mut named, mut omitted) = (Named::default(), Named::default());
     named.packs.extend(image.packs().map(|(pack, _)| pack));
     let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
     let (read, lost) = thread::scope(|scope| {
@@ -225,7 +244,12 @@ fn verify(
             let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
             let lost = batches.into_iter().map(|batch| block_on(find_lost(data, look, batch)));
             let stops = |&(is_promised, ..): &(bool, _, _)| is_promised && contents == Contents::MustBeWhole;
-            lost.flatten_ok().find(|lost| lost.as_ref().map_or(true, stops)).transpose()
+            let lost = lost.flatten_ok().inspect(|lost| {
+                if let Ok((false, Needed { block: Some((block, _)), .. }, _)) = lost {
+                    omitted.add(block.name.id);
+                }
+            });
+            lost.into_iter().find(|lost| lost.as_ref().map_or(true, stops)).transpose()
         });
         // Sending fails once something is known to be lost.
         let is_wanted = contents == Contents::MustBeWhole || look != Look::AtTheEnd;
@@ -253,17 +277,17 @@ fn verify(
              Nothing was erased. Use another backup, or --accept-lost-contents"
         );
     }
-    Ok((image, named))
+    Ok(Verified { image, named, omitted })
 }
 
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
 /// contents that the other needs.
 fn next_generation(
     pools: &Pools,
-    store: &SharedStore,
-    data: &SharedStore,
+    (store, data): (&SharedStore, &SharedStore),
     index: &Index,
     folder: &Folder,
+    noted: Option<Generation>,
 ) -> Result<Generation> {
     let (mut owner, mut claimed) = (index.pools.clone(), Generation(0));
     for number in 1..=Generation::LAST.0 {
@@ -297,7 +321,7 @@ fn next_generation(
         folder.indexes()?.into_iter().filter_map(|it| Some(folder.read_index(it).ok()?.index.map.version));
     let reached = versions.max().unwrap_or_default();
     let backed_up = (0..=Generation::LAST.0).map(Generation).take_while(|it| it.first_version() <= reached);
-    let last = [present, served].into_iter().flatten().chain(backed_up).fold(claimed, Generation::max);
+    let last = [present, served, noted].into_iter().flatten().chain(backed_up).fold(claimed, Generation::max);
     let last = last.max(index.map.generation().unwrap_or_default());
     ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);
     Ok(Generation(last.0 + 1))

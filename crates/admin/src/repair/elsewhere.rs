@@ -12,7 +12,7 @@ use rankfs_database::{
 use rankfs_monitor::{backup::find_damage, repair as map};
 use rankfs_proto::{Ino, RankId, block::Block, control::MAP_OBJECT};
 use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
-use rankfs_store::remains;
+use rankfs_store::{StoreError, remains};
 
 use super::{Damaged, Repair, Report, past, plan::Plan, unindexed};
 use crate::{contents::Flaws, revocations};
@@ -43,10 +43,6 @@ impl Elsewhere {
         backed_up: BTreeMap<String, Option<Block>>,
     ) -> Result<Elsewhere> {
         let mut found = Elsewhere { backed_up, ..Elsewhere::default() };
-        found
-            .report
-            .damaged
-            .extend(found.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack)));
         found.has_bad_map = found.note(MAP_OBJECT, block_on(find_damage(&repair.store)), Remedy::Rebuild);
         let problem = block_on(revocations::find_damage(&repair.data))?;
         found.has_bad_revocations = found.note(revocations::OBJECT, problem, Remedy::Rebuild);
@@ -61,6 +57,8 @@ impl Elsewhere {
             }
         }
         found.examine_snapshots(repair, plan, seen)?;
+        let put_back = found.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack));
+        found.report.damaged.extend(put_back);
         // All has been read by now.
         for object in repair.unopenable.take() {
             found.note(
@@ -102,6 +100,18 @@ impl Elsewhere {
         };
         let ranks = (0..).take(map.ranks.len()).collect_vec();
         let mut found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
+        for object in found.needed_by.keys().filter(|object| !plan.lost_contents.contains(*object)) {
+            let block = found.blocks.get(object).copied();
+            // A backup checks only the parts of a pack that it needs itself, so it may have copied this very damage.
+            let is_other = |copy: bytes::Bytes| {
+                !block_on(repair.data.load(object)).is_ok_and(|(present, _)| present == copy)
+            };
+            if !self.backed_up.contains_key(object)
+                && repair.copy_of_contents(object, &block).is_some_and(is_other)
+            {
+                self.backed_up.insert(object.clone(), block);
+            }
+        }
         found.new_flaws.retain(|object, _| !self.backed_up.contains_key(object));
         found.needed_by.retain(|object, _| !self.backed_up.contains_key(object));
         self.new_flaws = found.new_flaws;
@@ -132,8 +142,11 @@ impl Elsewhere {
             repair.aside.keep_untold(&self.report)?;
         }
         for object in &self.unopenable {
-            let bytes = block_on(remains(&**repair.pool_of(object), object));
-            repair.replace(object, &bytes.with_context(|| format!("cannot read {object}"))?)?;
+            match block_on(remains(&**repair.pool_of(object), object)) {
+                // Its rank has freed it meanwhile.
+                Err(StoreError::Missing) => {}
+                bytes => repair.replace(object, &bytes.with_context(|| format!("cannot read {object}"))?)?,
+            }
         }
         for (object, (block, file)) in &self.unindexed {
             // Its file may have let go of it meanwhile.

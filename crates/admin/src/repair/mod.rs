@@ -49,7 +49,7 @@ use self::{
     unopenable::{Unopenable, is_contents},
 };
 use crate::{
-    backup::{Copies, in_parallel, is_listening},
+    backup::{Copies, in_parallel, is_listening, omissions},
     contents::Look,
     revocations,
 };
@@ -154,8 +154,14 @@ impl Repair {
         let backed_up = BTreeMap::from_iter(
             lost.filter(|(object, block)| self.copy_of_contents(object, block).is_some()),
         );
-        if !backed_up.is_empty() {
-            plan.lost_contents.retain(|object| !backed_up.contains_key(object));
+        let omitted =
+            if plan.lost_blocks.is_empty() { Default::default() } else { omissions::load(&self.data)? };
+        plan.lost_blocks
+            .retain(|object, block| omitted.has(block.name.id) && !backed_up.contains_key(object));
+        let left_out = std::mem::take(&mut plan.lost_blocks);
+        if !backed_up.is_empty() || !left_out.is_empty() {
+            plan.lost_contents
+                .retain(|object| !backed_up.contains_key(object) && !left_out.contains_key(object));
             plan = confirmed(Plan::make(self, Scope::Only(&plan.lost_contents))?)?;
         }
         // The others were deleted while they were being read.
@@ -179,7 +185,7 @@ impl Repair {
                 to_refresh.extend((has(Remedy::MemoryOrSalvage) || must_reread).then_some(rank));
             }
         }
-        let mut report = Report::of(&plan, &in_memory);
+        let mut report = Report { left_out_blocks: left_out.len(), ..Report::of(&plan, &in_memory) };
         if in_memory.is_empty() || !to_hold.is_empty() || !plan.lost_contents.is_empty() {
             report.ranks_to_pause = Vec::from_iter(&to_hold | &plan.changed_ranks());
         } else {
@@ -304,9 +310,14 @@ impl Repair {
         }
         if !holds.is_empty() {
             // The first remedies may have saved some of what was foretold to be lost.
-            let Report { damaged, stopped_ranks, .. } = report;
+            let Report { damaged, stopped_ranks, left_out_blocks, .. } = report;
             let ranks_to_pause = holds.keys().copied().collect();
-            report = Report { stopped_ranks, ranks_to_pause, ..Report::of(&plan, &BTreeSet::new()) };
+            report = Report {
+                stopped_ranks,
+                ranks_to_pause,
+                left_out_blocks,
+                ..Report::of(&plan, &BTreeSet::new())
+            };
             report.add_damaged(damaged);
             report.add_losses(elsewhere.report);
             self.aside.keep_report(&mut report)?;

@@ -16,6 +16,7 @@ use rankfs_namespace::{
 };
 use rankfs_proto::{
     RankId,
+    block::Block,
     control::{RANK_OBJECTS, RankMap},
     snapshot::SnapshotId,
 };
@@ -94,6 +95,8 @@ fn given_up(store: &SharedStore) -> Result<Flaws> {
 pub struct Found {
     /// Each pack or block in which snapshots have lost bytes, with those snapshots.
     pub needed_by: BTreeMap<String, BTreeSet<SnapshotId>>,
+    /// The blocks among those.
+    pub blocks: BTreeMap<String, Block>,
     /// All the damage that has not been given up, whether or not it costs any.
     pub new_flaws: Flaws,
 }
@@ -132,7 +135,7 @@ impl Search<'_> {
                 .all(|lost| known.iter().any(|known| known.start <= lost.start && lost.end <= known.end))
         };
         seen.retain(|object, lost| is_new(object, lost));
-        let mut needed_by = BTreeMap::<_, BTreeSet<_>>::new();
+        let (mut needed_by, mut blocks) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
         // Only now is it worth reading each snapshot by itself.
         if !seen.is_empty() {
             let suspects = seen.keys().cloned().collect();
@@ -141,11 +144,12 @@ impl Search<'_> {
             let left = existing(self.store)?;
             for (flaw, id) in losses.filter(|(it, id)| left.contains(id) && is_new(&it.object, &it.lost)) {
                 seen.entry(flaw.object.clone()).or_default().extend(flaw.lost);
+                blocks.extend(flaw.block.map(|block| (flaw.object.clone(), block)));
                 needed_by.entry(flaw.object).or_default().insert(id);
             }
         }
         seen.values_mut().for_each(|lost| *lost = lost.drain(..).unique().collect());
-        Ok(Found { needed_by, new_flaws: seen })
+        Ok(Found { needed_by, blocks, new_flaws: seen })
     }
 
     fn open(&self, rank: RankId) -> Result<Option<Past>> {

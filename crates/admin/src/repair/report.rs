@@ -27,6 +27,9 @@ pub struct Report {
     pub ranks_that_evict: Vec<RankId>,
     /// They have stopped at damage, and are started again.
     pub stopped_ranks: Vec<RankId>,
+    /// So many that files need are missing because a restored backup had left them out. Those files are left as they are.
+    #[serde(default)]
+    pub left_out_blocks: usize,
     /// The folder that has the damaged objects.
     pub kept_in: Option<String>,
 }

@@ -105,12 +105,15 @@ impl Draft<'_> {
     fn note_backup(&mut self, backup: &Newest<GoodBackup>) -> Result<(), String> {
         let level = self.record.map.level;
         let new = *backup.open(level).ok_or("backups are recorded only after `rankfs upgrade finish`")?;
-        // One that a wrong clock had put in the future would outdate all that follow, and never grow old.
+        // One that a wrong clock had put in the future would outdate all that follow. That may have been this clock.
         let new = GoodBackup { time: new.time.min(self.wall), ..new };
         let outdates = |one: &GoodBackup, other: &GoodBackup| {
             one.time >= other.time && one.has_contents >= other.has_contents
         };
-        let kept = self.record.backups().iter().filter(|old| !outdates(&new, old)).copied();
+        let earlier = self.record.backups().iter();
+        let earlier =
+            earlier.map(|&old| if old.time > self.wall { GoodBackup { time: new.time, ..old } } else { old });
+        let kept = earlier.filter(|old| !outdates(&new, old));
         let is_news = !kept.clone().any(|old| outdates(&old, &new));
         self.record.backups =
             Newest::at(level, kept.chain(is_news.then_some(new)).sorted_by_key(|it| it.time).collect());

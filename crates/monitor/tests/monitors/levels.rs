@@ -126,3 +126,17 @@ fn backups_are_recorded_only_at_their_level_and_outlast_the_monitors() {
     assert_eq!(kinds_after(backup(-30, false)), [true, false]);
     assert_eq!(stored_format(&world), MAP_FORMAT + 1);
 }
+
+#[test]
+fn a_backup_that_a_wrong_clock_has_put_in_the_future_looks_old_and_outdates_no_other() {
+    const YEAR: i64 = 365 * 86_400;
+    let mut world = World::new(1, 1);
+    world.clock_error = YEAR;
+    assert_eq!(world.act(backup(YEAR, true)), AdminResponse::Done);
+    world.clock_error = 0;
+    world.run(2000);
+    let age = |world: &World| Vec::from_iter(world.status().backups.iter().map(|it| it.age_seconds / 86_400));
+    assert_eq!(age(&world), [364]);
+    assert_eq!(world.act(backup(-2 * 86_400, true)), AdminResponse::Done);
+    assert_eq!(age(&world), [2]);
+}

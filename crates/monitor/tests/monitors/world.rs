@@ -52,6 +52,8 @@ pub struct World {
     /// What visitors were sent, and when. None is a close.
     pub inbox: Vec<(Instant, Conn, Option<Control>)>,
     pub now: Instant,
+    /// In seconds, of all wall clocks.
+    pub clock_error: i64,
     /// Of the daemons that are started from now on.
     pub release: Level,
     /// The most messages that a monitor has sent in one call.
@@ -226,7 +228,8 @@ impl World {
     }
 
     fn step_monitor(&mut self, index: usize, mut events: Vec<Event<Done>>) {
-        let wall = Timestamp { seconds: (self.now - Instant(0)).as_secs() as i64, nanos: 0 };
+        let wall =
+            Timestamp { seconds: (self.now - Instant(0)).as_secs() as i64 + self.clock_error, nanos: 0 };
         let (now, node) = (Now { instant: self.now, wall }, Node::Monitor(index));
         let monitor = self.monitors.get_mut(&index).unwrap();
         if !self.stalled.contains(&index) {

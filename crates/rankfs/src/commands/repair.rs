@@ -200,7 +200,15 @@ fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Re
         let mut json = serde_json::to_value(report)?;
         (json["clean"], json["repaired"]) = (report.is_clean().into(), is_done.into());
         return say(json);
-    } else if report.is_clean() {
+    }
+    if report.left_out_blocks > 0 {
+        say(format_args!(
+            "A restored backup had left out {} blocks that files need. Those files stay, and give EIO: remove them. \
+             `rankfs check` names them.",
+            report.left_out_blocks
+        ))?;
+    }
+    if report.is_clean() {
         return say("Nothing needs repair.");
     }
     for Damaged { problem, remedy_in_words, .. } in &report.damaged {

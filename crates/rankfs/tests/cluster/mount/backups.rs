@@ -295,7 +295,7 @@ fn no_generation_comes_twice_though_the_data_pool_has_lost_its_record_of_one() {
     mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
-        mounts.sh("touch a/new; stat -c %i a/new >> inodes");
+        mounts.sh("touch a/new; stat -c %i a/new >> inodes; rm $RANKFS_CLUSTER/last-restore");
         mounts.sh(&format!("rm -r {}/data/*/generation.*", mounts.store_folder().display()));
     }
     assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
@@ -307,7 +307,7 @@ fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
     mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
-        mounts.sh("touch a/new; stat -c %i a/new >> inodes");
+        mounts.sh("touch a/new; stat -c %i a/new >> inodes; rm $RANKFS_CLUSTER/last-restore");
         mounts.stop();
         mounts.sh(&format!("cd {}; rm -r data/*/generation.* */*/rank-map", mounts.store_folder().display()));
     }
@@ -320,7 +320,7 @@ fn no_generation_comes_twice_though_only_the_journals_are_left_to_tell() {
     mounts.sh("$RANKFS backup copy --metadata-only");
     for _ in 0..2 {
         mounts.restore("copy");
-        mounts.sh("touch a/new; stat -c %i a/new >> inodes");
+        mounts.sh("touch a/new; stat -c %i a/new >> inodes; rm $RANKFS_CLUSTER/last-restore");
         mounts.stop();
         let store = mounts.store_folder();
         mounts.sh(&format!("cd {}; rm -r data/*/generation.* */*/rank-map* */*/map-copy*", store.display()));
