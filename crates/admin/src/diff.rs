@@ -18,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    frozen::{Frozen, Link, Node, entries_of, entry, own_tables, whole, with_threads},
+    frozen::{Frozen, Keys, Link, Node, entries_of, entry, own_tables, whole, with_threads},
     repair::silence::{self, Then},
     snapshots,
 };
@@ -160,11 +160,24 @@ struct Namer<'a> {
     rows: &'a Frozen,
     /// None for one that no path leads to, as in a tree that is being imported or removed.
     directories: FxHashMap<Ino, Option<Path>>,
+    /// The directories of the names that were read last, since their paths are wanted next.
+    last_read: BTreeMap<Ino, Node>,
 }
 
 impl Namer<'_> {
     fn new(rows: &Frozen) -> Namer<'_> {
-        Namer { rows, directories: FxHashMap::from_iter([(Ino::ROOT, Some(Path::new()))]) }
+        let directories = FxHashMap::from_iter([(Ino::ROOT, Some(Path::new()))]);
+        Namer { rows, directories, last_read: BTreeMap::new() }
+    }
+
+    fn links(
+        &mut self,
+        ranges: impl IntoIterator<Item = Keys>,
+        is_wanted: impl Fn(Ino) -> bool + Sync,
+    ) -> Result<Vec<Link>> {
+        let links;
+        (links, self.last_read) = self.rows.links_and_their_directories(ranges, is_wanted)?;
+        Ok(links)
     }
 
     fn path(&self, link: &Link) -> Option<Path> {
@@ -179,12 +192,14 @@ impl Namer<'_> {
             if wanted.is_empty() {
                 break;
             }
-            let nodes = self.rows.nodes(wanted.iter().copied())?;
+            let mut nodes =
+                self.rows.nodes(wanted.iter().copied().filter(|dir| !self.last_read.contains_key(dir)))?;
+            nodes.extend(wanted.iter().filter_map(|dir| self.last_read.remove_entry(dir)));
             let claims = nodes
                 .values()
                 .filter_map(|it| Some(entry(it.inode.parent, &it.inode.directory.as_ref()?.name)));
             let claims = claims.sorted_unstable_by(|a, b| a.start.cmp(&b.start)).dedup();
-            let links = self.rows.links(claims, |ino| nodes.contains_key(&ino))?;
+            let links = self.links(claims, |ino| nodes.contains_key(&ino))?;
             wanted = links.iter().map(|link| link.dir).dedup().collect();
             above.extend(links.into_iter().map(|link| (link.ino, Some(link))));
             wanted.retain(|dir| !above.contains_key(dir));
@@ -220,14 +235,14 @@ impl Namer<'_> {
             nodes.iter().partition(|(_, it)| it.inode.core.kind == Kind::Directory);
         let wanted: FxHashSet<_> = files.iter().map(|(ino, _)| *ino).collect();
         let likely = files.iter().map(|(_, node)| node.inode.parent).sorted_unstable().dedup();
-        let mut links = self.rows.links(likely.map(entries_of), |ino| wanted.contains(&ino))?;
+        let mut links = self.links(likely.map(entries_of), |ino| wanted.contains(&ino))?;
         // A file knows only one of its directories, and that may no longer have it. Nothing else leads back to a name.
         let found = links.iter().counts_by(|link| link.ino);
         if files
             .iter()
             .any(|(ino, node)| found.get(ino).copied().unwrap_or_default() < node.counts.links as usize)
         {
-            links = self.rows.links([whole(Table::Entries)], |ino| wanted.contains(&ino))?;
+            links = self.links([whole(Table::Entries)], |ino| wanted.contains(&ino))?;
         }
         let mut paths = self.name(&links)?.into_iter().map(|(path, _)| path).collect_vec();
         self.learn(dirs.iter().map(|(ino, _)| *ino))?;

@@ -181,6 +181,14 @@ impl Frozen {
         ranges: impl IntoIterator<Item = Keys>,
         is_wanted: impl Fn(Ino) -> bool + Sync,
     ) -> Result<Vec<Link>> {
+        Ok(self.links_and_their_directories(ranges, is_wanted)?.0)
+    }
+
+    pub fn links_and_their_directories(
+        &self,
+        ranges: impl IntoIterator<Item = Keys>,
+        is_wanted: impl Fn(Ino) -> bool + Sync,
+    ) -> Result<(Vec<Link>, BTreeMap<Ino, Node>)> {
         let pieces = self.map(ranges, |rows| {
             let (mut found, mut is_sound) = (Vec::new(), true);
             rows.visit(|rank, key, value| {
@@ -199,7 +207,8 @@ impl Frozen {
         let found = pieces.into_iter().flatten().collect_vec();
         let dirs = self.nodes(found.iter().map(|(_, link)| link.dir).dedup())?;
         let is_at_home = |rank, link: &Link| dirs.get(&link.dir).is_some_and(|dir| dir.rank == rank);
-        Ok(found.into_iter().filter(|(rank, link)| is_at_home(*rank, link)).map(|(_, link)| link).collect())
+        let links = found.into_iter().filter(|(rank, link)| is_at_home(*rank, link)).map(|(_, link)| link);
+        Ok((links.collect(), dirs))
     }
 
     /// For a path from the root. It follows no symbolic link.

@@ -68,6 +68,11 @@ fn parts_in(store: &SharedStore) -> Result<Vec<String>> {
     Ok(names.into_iter().sorted().collect())
 }
 
+/// A rank does without any of these, so neither a check nor a repair minds one that is damaged.
+fn is_dispensable(object: &str) -> bool {
+    [".keys.", ".fence.", ".bookmark.", ".spare."].iter().any(|kind| object.contains(kind))
+}
+
 fn present_generation(store: &SharedStore) -> Result<Option<Generation>> {
     Ok(block_on(stored_generation(store)).max(block_on(last_epoch(store))?.map(Generation::of)))
 }
@@ -100,14 +105,16 @@ impl Replaced {
         let index = index_of(generation);
         discard(store, &index)?;
         let objects = in_parallel("keeping", &parts_in(store)?, |name| {
-            let (bytes, Guard { epoch, position }) =
-                block_on(store.load(name)).with_context(|| format!("cannot read {name}"))?;
+            let (bytes, Guard { epoch, position }) = match block_on(store.load(name)) {
+                Err(StoreError::Damaged(_)) if is_dispensable(name) => return Ok(None),
+                loaded => loaded.with_context(|| format!("cannot read {name}"))?,
+            };
             let object = Object { name: name.clone(), epoch, position, hash: xxh3_64(&bytes) };
             block_on(create_exactly(store, &format!("{index}.{name}"), 0, bytes))?;
-            Ok(object)
+            Ok(Some(object))
         });
         let objects = objects.inspect_err(|_| _ = discard(store, &index))?;
-        Ok(Replaced { generation, objects })
+        Ok(Replaced { generation, objects: objects.into_iter().flatten().collect() })
     }
 
     /// It fails if a daemon has run since the copy was begun.
@@ -115,8 +122,9 @@ impl Replaced {
         let stays = |&Object { ref name, epoch, position, .. }: &Object| {
             Ok(block_on(store.guard(name)) == Ok(Guard { epoch, position }))
         };
+        let (present, is_needed) = (parts_in(store)?, |name: &&String| !is_dispensable(name));
         ensure!(
-            parts_in(store)?.iter().eq(self.objects.iter().map(|it| &it.name))
+            present.iter().filter(is_needed).eq(self.objects.iter().map(|it| &it.name).filter(is_needed))
                 && !in_parallel("comparing", &self.objects, stays)?.contains(&false),
             "a daemon has been at work meanwhile, so nothing was erased: stop it, and restore again"
         );

@@ -130,7 +130,7 @@ struct LoadedBlock<'a> {
 }
 
 /// The rows of one layer.
-fn rows_in<'a>(blocks: &'a [LoadedBlock], rank: RankId) -> impl Iterator<Item = (Row<'a>, RankId)> {
+fn rows_in<'a>(blocks: &'a [LoadedBlock]) -> impl Iterator<Item = Row<'a>> {
     let (mut blocks, mut rest, mut from) = (blocks.iter(), &[][..], None);
     iter::from_fn(move || {
         loop {
@@ -141,10 +141,31 @@ fn rows_in<'a>(blocks: &'a [LoadedBlock], rank: RankId) -> impl Iterator<Item = 
                 && from.is_none_or(|from| from <= row.key)
             {
                 from = None;
-                return Some((row, rank));
+                return Some(row);
             }
         }
     })
+}
+
+/// Those of the rows that lie in the ranges. Between two, a row that would hide another may not have been loaded.
+fn within<'a>(
+    mut rows: impl Iterator<Item = Row<'a>> + Send + 'a,
+    mut ranges: &'a [Range<&[u8]>],
+    rank: RankId,
+) -> Source<'a, (Row<'a>, RankId)> {
+    let mut is_inside = false;
+    Box::new(iter::from_fn(move || {
+        loop {
+            let row = rows.next()?;
+            while row.key >= ranges.first()?.end {
+                (ranges, is_inside) = (&ranges[1..], false);
+            }
+            is_inside = is_inside || ranges[0].start <= row.key;
+            if is_inside {
+                return Some((row, rank));
+            }
+        }
+    }))
 }
 
 /// All that some ranks have in one range of keys, or in a few, in memory.
@@ -200,28 +221,18 @@ impl<'a> LoadedRange<'a> {
     /// The same for all versions, the newest first.
     #[inline]
     pub fn visit_stored(&self, mut visit: impl FnMut(StoredRow)) {
-        let Some(mut range) = self.ranges.first() else { return };
-        let mut sources: Vec<Source<_>> = Vec::new();
+        let Some(first) = self.ranges.first() else { return };
+        let mut sources = Vec::new();
         for (rows, layers) in &self.ranks {
-            let rank = rows.rank();
-            sources.push(Box::new(rows.recent.rows_from(range.start).map(move |row| (row, rank))));
-            sources.extend(layers.iter().map(|blocks| Box::new(rows_in(blocks, rank)) as _));
+            sources.push(within(rows.recent.rows_from(first.start), &self.ranges, rows.rank()));
+            sources.extend(layers.iter().map(|blocks| within(rows_in(blocks), &self.ranges, rows.rank())));
         }
-        let (mut merged, mut last_rank, mut later) = (Merge::new(sources), 0, self.ranges[1..].iter());
-        // Between two ranges, a row that would hide another may not have been loaded.
-        let mut is_inside = true;
+        let (mut merged, mut last_rank) = (Merge::new(sources), 0);
         while let Some(((row, rank), has_same_key)) = merged.next_version() {
-            while row.key >= range.end {
-                let Some(next) = later.next() else { return };
-                (range, is_inside) = (next, false);
-            }
-            is_inside = is_inside || range.start <= row.key;
             let is_hidden = std::mem::replace(&mut last_rank, rank) == rank && has_same_key;
-            if is_inside {
-                let packed = row.value.filter(|_| row.is_packed).and_then(Pointer::split);
-                let (head, tail) = (packed.map(|(_, head)| head).or(row.value), packed.map(|(tail, _)| tail));
-                visit(StoredRow { rank, key: row.key, head, tail, is_hidden });
-            }
+            let packed = row.value.filter(|_| row.is_packed).and_then(Pointer::split);
+            let (head, tail) = (packed.map(|(_, head)| head).or(row.value), packed.map(|(tail, _)| tail));
+            visit(StoredRow { rank, key: row.key, head, tail, is_hidden });
         }
     }
 }
