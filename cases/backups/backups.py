@@ -13,12 +13,14 @@ import time
 from library.backups import (
     IN_A_BLOCK,
     as_copied,
+    back_up,
     backups,
     differences,
     discard,
     fill,
     refused,
     restore,
+    restore_from_nothing,
     snapshots,
     start,
     stop,
@@ -415,9 +417,9 @@ def a_new_cluster_with_keys_of_its_own_takes_a_backup_unless_it_has_files(cluste
 @case("A2785")
 def backups_that_start_together_have_snapshots_of_their_own(cluster, *_):
     """One that lost the race for a name used to fail, and its next run removed the winner's snapshot."""
+    command = [*cluster.command, "backup", "--metadata-only", "--keep", "1"]
     for _ in range(10):
-        words = [[*cluster.command, "backup", cluster.folder / name, "--metadata-only", "--keep", "1"] for name in "pqrstuvw"]
-        started = [subprocess.Popen(it, stdout=subprocess.DEVNULL) for it in words]
+        started = [subprocess.Popen([*command, cluster.folder / it], stdout=subprocess.DEVNULL) for it in "pqrstuvw"]
         assert [it.wait() for it in started] == [0] * 8
     return len(names := snapshots(cluster)) == 8, names
 

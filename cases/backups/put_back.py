@@ -105,7 +105,8 @@ def the_record_of_the_last_backup_outlasts_the_loss_of_the_rank_map(cluster, *_)
 def damage_that_needs_no_repair_does_not_cost_a_restore_its_undoing(cluster, a, _):
     [(a / str(number)).touch() for number in range(200)]
     back_up(cluster), (a / "later").touch(), stop(cluster)
-    assert (keys := stored(cluster, "rank.0.keys.*"))
+    keys = stored(cluster, "rank.0.keys.*")
+    assert keys
     for parts in keys + stored(cluster, "rank.0.spare.*") + stored(cluster, "rank.0.fence.0"):
         damage(parts, "unreadable")
     run(cluster, "restore", cluster.folder / "backup"), run(cluster, "restore", "--undo", "--yes")
