@@ -3,7 +3,7 @@
 //! The pools do too, but a backup with contents is restored when both are gone. Two such restores would then begin the same
 //! generation, and give the same names to different packs and blocks, which the backups of one would pass for the other's.
 
-use std::{fs, io, io::Write, path::Path};
+use std::{fs, io, io::Write, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, Result};
 use rankfs_proto::ids::Generation;
@@ -24,7 +24,8 @@ pub fn read(dir: &Path) -> Result<Option<Generation>> {
 
 pub fn write(dir: &Path, generation: Generation) -> Result<()> {
     let write = || {
-        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+        let mut draft =
+            tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o644)).tempfile_in(dir)?;
         writeln!(draft, "{}", generation.0)?;
         draft.as_file().sync_all()?;
         draft.persist(dir.join(FILE))?;
