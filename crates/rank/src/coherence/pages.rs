@@ -354,6 +354,16 @@ impl Coherence {
         logs.into_iter().map(|(file, writer)| self.recall_log(cx, file, writer)).fold(Ok(()), Result::and)
     }
 
+    /// For an opening for writing, which waits only for the log's lines. But its first change will need the pages of the log's
+    /// followers. If the silent writer's node is among those, both recalls should lapse in the same second.
+    pub fn recall_log_for_opener(&mut self, cx: &mut Context, file: Ino, opener: SessionNo) -> Progress<()> {
+        let recalled = self.recall_log(cx, file, Some(opener));
+        if recalled.is_err() {
+            self.recall(cx, file, Some(opener), &ranges::all());
+        }
+        recalled
+    }
+
     /// For a session that wants the lease for itself alone.
     pub fn recall_from_others(&mut self, cx: &mut Context, no: SessionNo, file: Ino) -> Progress<()> {
         self.recall_files(cx, &[(file, Some(no))], &ranges::all(), Ok(()))

@@ -79,7 +79,7 @@ impl Rank {
         if let (&Query::RecallLog { file }, Answer::Node(_), None) = (&task.query, &answer, task.snapshot)
             && !task.identity.read_only
         {
-            self.coherence.recall_log(&mut self.cx, file, Some(task.session))?;
+            self.coherence.recall_log_for_opener(&mut self.cx, file, task.session)?;
         }
         self.callers.admit_reader(&mut self.cx, began, &plan)?;
         if matches!(task.query, Query::Manage(Manage::LastRecord)) {

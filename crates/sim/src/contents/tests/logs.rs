@@ -23,6 +23,17 @@ fn lines(script: &mut Script, opening: usize) -> Vec<u8> {
     bytes.chunks(LENGTH).map(|line| record::stamp_of(line[0], 0)).collect()
 }
 
+/// For a read of the first or the second client's that gives the file's core.
+fn size_found(script: &mut Script, client: usize, read: Read) -> u64 {
+    let call = script.cluster.submit(script.ids[client], Call::Read { caller: Caller::root(), read });
+    let is_answered = |_: &Clients, cluster: &Cluster| cluster.history.records[call].reply.is_some();
+    script.clients.expect(&mut script.cluster, "the read ends", is_answered);
+    match script.cluster.history.records[call].result() {
+        Some(Ok(Value::Core(core))) => core.size,
+        other => panic!("it gave {other:?}"),
+    }
+}
+
 fn kill(script: &mut Script, job: usize) {
     script.abandon(job, Action::Flush);
     script.clients.close(&mut script.cluster, job);
@@ -55,12 +66,7 @@ fn another_writer_comes_after_the_buffered_lines_and_ends_the_buffering() {
 #[test]
 fn an_opening_for_writing_finds_the_buffered_lines() {
     let (mut script, file, [job, other]) = with_lines(0);
-    let read = Call::Read { caller: Caller::root(), read: Read::RecallLog { file } };
-    let call = script.cluster.submit(script.ids[1], read);
-    let is_answered = |_: &Clients, cluster: &Cluster| cluster.history.records[call].reply.is_some();
-    script.clients.expect(&mut script.cluster, "the opening ends", is_answered);
-    let found = script.cluster.history.records[call].result();
-    assert!(matches!(found, Some(Ok(Value::Core(core))) if core.size == 4 * LENGTH as u64), "{found:?}");
+    assert_eq!(size_found(&mut script, 1, Read::RecallLog { file }), 4 * LENGTH as u64);
     (5..=8).for_each(|stamp| _ = script.perform(job, append(stamp)));
     assert_eq!(lines(&mut script, other).last(), Some(&8));
 }
@@ -77,6 +83,18 @@ fn a_silent_node_holds_a_writer_up_for_a_second_and_its_live_jobs_lines_still_la
     assert!(took < seconds(3) / 2, "{took:?}");
     script.perform(job, Action::Flush);
     assert_eq!(lines(&mut script, other), [1, 2, 5, 3, 4]);
+}
+
+/// C2840. The opening waited a second for the lines, and its first change another for the pages.
+#[test]
+fn a_silent_node_that_follows_its_own_log_costs_that_second_only_once() {
+    let (mut script, file, [_, other]) = with_lines(0);
+    size_found(&mut script, 0, Read::Pages { file, alone: false });
+    let took = while_cut_off(&mut script, |script| {
+        size_found(script, 1, Read::RecallLog { file });
+        script.perform(other, append(5));
+    });
+    assert!(took < seconds(3) / 2, "{took:?}");
 }
 
 #[test]
