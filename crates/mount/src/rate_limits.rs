@@ -4,6 +4,7 @@
 //! a mount. Other jobs would queue behind a call that waited there. So a thread that is over its limit takes its turn while it
 //! still walks, and is not put off once it has the locks.
 
+use futures::future::Either;
 use parking_lot::Mutex;
 use rankfs_client::Client;
 use rustc_hash::FxHashSet;
@@ -52,11 +53,12 @@ impl Call {
     }
 
     /// Runs the change itself, during which the job's other threads may take it over its limit.
-    pub async fn under_the_kernels_locks<T>(self, change: impl Future<Output = T>) -> T {
+    /// It is no `async fn`, since that would hold the change twice, and each request would copy both.
+    pub fn under_the_kernels_locks<T>(self, change: impl Future<Output = T>) -> impl Future<Output = T> {
         if !self.paces_walks() {
-            return change.await;
+            return Either::Left(change);
         }
         self.mount.turns.0.lock().remove(&self.pid);
-        Box::pin(Client::unpaced(change)).await
+        Either::Right(Box::pin(Client::unpaced(change)))
     }
 }

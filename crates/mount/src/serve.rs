@@ -265,10 +265,10 @@ impl Shared {
             if !self.directory_locks.may_have_any() && !is_limited {
                 return Either::Left(operation(call));
             }
-            let work = operation(call.clone());
+            let work = Box::pin(operation(call.clone()));
             Either::Right(Box::pin(async move {
                 call.copy_directory_locks().await?;
-                if is_limited { call.limited(Box::pin(work)).await } else { work.await }
+                if is_limited { call.limited(work).await } else { work.await }
             }))
         });
     }
