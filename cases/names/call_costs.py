@@ -14,7 +14,7 @@ import struct
 import subprocess
 import time
 
-from library.rig import become, case, expected_to_fail, fails, on
+from library.rig import become, case, fails, on
 from library.rights import setfacl, without_kernel_lists
 from library.trips import STRANGER, lend
 
@@ -183,7 +183,6 @@ def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
 
 
 @case("C2542")
-@expected_to_fail
 def a_jobs_own_open_directory_costs_about_a_look_a_trip(cluster, a, b):
     """`tar -C` keeps one open that it never lists, and so could lock at any time."""
     folder, opened = others_software(a), []

@@ -20,9 +20,14 @@ use super::{
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
 const MAX_KEPT: usize = 256;
+/// That of a descriptor with no lock is far shorter.
+const INFO_BYTES: usize = 512;
 const FEW_DESCRIPTORS: usize = 64;
 /// A shell's children have room for this many, since it keeps a descriptor at the top.
 const SMALL_TABLE: usize = 256;
+
+/// The files in `fdinfo` of the descriptors that are looked at again and again.
+static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
 
 pub fn threads(pid: u32) -> Known<Vec<u32>> {
     numbers_in(pid, "task")
@@ -84,6 +89,14 @@ impl Descriptor {
         Ok(format!("fdinfo/{}", self.number.ok_or(Unknown::Hidden)?))
     }
 
+    /// The inode to which it leads, if it surely has no lock of any kind. That is one read of a file which an earlier [`Look`]
+    /// has left open, so it does not wait for an `execve`.
+    pub fn ino_if_unlocked(self) -> Option<u64> {
+        let (file, mut bytes) = (KEPT.lock().get(&self).cloned()?, [0; INFO_BYTES]);
+        let length = file.read_at(&mut bytes, 0).ok().filter(|&length| length < INFO_BYTES)?;
+        str::from_utf8(&bytes[..length]).ok().filter(|info| !info.contains("lock:")).and_then(ino_in)
+    }
+
     /// Empty if it has been closed.
     fn info(self) -> Known<String> {
         read(self.pid, &self.file()?)
@@ -92,11 +105,10 @@ impl Descriptor {
     /// The same, for one that is read again and again. Opening its file costs several times as much as reading that, so
     /// the file is kept. It shows whatever has this number at the time, and fails once the process has gone.
     fn info_again(self) -> Known<String> {
-        static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
         let known = KEPT.lock().get(&self).cloned();
         let open = || File::open(path(self.pid, &self.file().ok()?)).ok().map(Arc::new);
         let Some(file) = known.clone().or_else(open) else { return self.info() };
-        let mut bytes = [0; 512];
+        let mut bytes = [0; INFO_BYTES];
         let Some(length) = file.read_at(&mut bytes, 0).ok().filter(|&length| length < bytes.len()) else {
             KEPT.lock().remove(&self);
             return self.info();

@@ -223,15 +223,26 @@ impl Shared {
         );
     }
 
-    /// Whether the caller's own job has a directory open that is watched. Other jobs' must not slow it down (bug H34).
+    /// Whether the caller's own job has a directory open that it may have locked. Other jobs' must not slow it down (bug H34).
     pub fn may_have_locked_a_directory(&self, caller: &Caller) -> bool {
-        let locks = &self.directory_locks;
-        locks.may_have_any()
-            && !self.jobs.look_at(caller.thread.0, caller.uid).is_ok_and(|caller| {
-                let entries = locks.watchlist.entries.lock();
-                let has_none = |it| entries.range((it, 0)..(it, usize::MAX)).next().is_none();
-                caller.ties_above().map(Heading::Opener).all(has_none)
-            })
+        self.directory_locks.may_have_any()
+            && !self
+                .jobs
+                .look_at(caller.thread.0, caller.uid)
+                .is_ok_and(|caller| self.watched_in_doubt(&caller).is_empty())
+    }
+
+    /// The openings of the caller's job, but for those whose descriptors are where they were last found, and have no lock.
+    /// All openings of one directory have the same descriptors, so each is read only once (bug F19).
+    fn watched_in_doubt(&self, caller: &Process) -> Vec<Arc<Watched>> {
+        let (mut watched, mut seen) = (self.directory_locks.watched_for(caller), FxHashMap::default());
+        watched.retain(|it| {
+            let (descriptors, shown) = (it.descriptors.lock().clone(), self.kernel.id(it.dir.ino).0);
+            let is_unlocked =
+                |&it: &Descriptor| *seen.entry(it).or_insert_with(|| it.ino_if_unlocked()) == Some(shown);
+            descriptors.is_empty() || !descriptors.iter().all(is_unlocked)
+        });
+        watched
     }
 }
 
@@ -353,7 +364,7 @@ impl Call {
         let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
             return Ok(());
         };
-        let mut watched = self.mount.directory_locks.watched_for(&caller);
+        let mut watched = self.mount.watched_in_doubt(&caller);
         self.pass_over_own_listings(&mut watched).await;
         let (mut refused, mark) = (None, new_mark());
         loop {
