@@ -316,6 +316,23 @@ def kernels_tree_follows_another_nodes_move(cluster, a, b):
     return all(seen.values()), f"by what was looked up, the job's tree was right: {seen}"
 
 
+@case("C2841")
+def dot_dot_follows_a_move_after_a_call_that_ends_with_a_look_up(cluster, a, b):
+    """The kernel asks nothing more about the directory for these calls, so its next request is for the `..`."""
+    last_calls = {"mkdir": os.mkdir, "readlink": os.readlink, "path": lambda path: os.open(path, os.O_PATH)}
+    found = {}
+    for name, last_call in last_calls.items():
+        for parent in ("old", "new"):
+            (b / name / parent).mkdir(parents=True)
+            (b / name / parent / "beside").write_text(parent)
+        (b / name / "old/job").mkdir()
+        job = os.open(a / name / "old/job", os.O_PATH)
+        fails(last_call, a / name / "old/job")
+        os.rename(b / name / "old/job", b / name / "new/job")
+        found[name] = os.read(os.open("../beside", os.O_RDONLY, dir_fd=job), 3)
+    return set(found.values()) == {b"new"}, f"by the last call, `..` led to: {found}"
+
+
 @case("C15")
 def job_follows_a_directory_that_a_rename_found_first(cluster, a, b):
     """Another node moves a job's directory, and this node's first use of the new name is to rename it again. The kernel then has it twice.

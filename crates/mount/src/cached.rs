@@ -54,8 +54,6 @@ struct Stored {
     id: INodeNo,
     epoch: u64,
     receipt: Receipt,
-    /// The directory is still where the kernel has it, so a walk may begin there.
-    is_in_place: bool,
     /// It lies in a sealed tree, and has no lent names.
     is_fixed: bool,
     attr: Attr,
@@ -93,8 +91,8 @@ impl Shared {
         let (kernel, thread) = (&self.kernel, caller.thread.0);
         let has_looked_up = kernel.has_only_looked_up(thread)?;
         let answer = OWN.with_borrow_mut(|own| {
-            let is_within_a_walk = has_looked_up && file.is_none() && kernel.has_just_found(thread, id);
-            if file.is_some() || !own.has(self, id, is_within_a_walk) {
+            let follows_its_look_up = has_looked_up && file.is_none() && kernel.note_check(thread, id);
+            if file.is_some() || !own.has(self, id) {
                 let (epoch, (last, is_fixed)) = (kernel.epoch.now(), self.last_told(thread, id)?);
                 if last.core.kind != Kind::Directory {
                     return self.repeat_for_file(caller, id, last, is_fixed, file);
@@ -103,18 +101,17 @@ impl Shared {
                     id,
                     epoch,
                     receipt: Receipt::default(),
-                    is_in_place: true,
                     is_fixed,
                     attr: last,
                     hiding: Hiding::default(),
                     noted_at: clock::instant().into(),
                 };
                 if !is_fixed {
-                    self.vouch_for(&mut stored, caller, is_within_a_walk)?;
+                    self.vouch_for(&mut stored, caller)?;
                 }
                 own.answers.resize_with(SLOTS, || None);
                 own.answers[slot_of(id)] = Some(stored.into());
-            } else if is_within_a_walk {
+            } else if follows_its_look_up {
                 self.loans.iter().for_each(|loans| loans.note_request(thread));
             }
             let stored = own.answers[slot_of(id)].as_mut()?;
@@ -199,7 +196,7 @@ impl Shared {
     }
 
     /// Brings a directory's answer up to date, and gets its receipts.
-    fn vouch_for(&self, stored: &mut Stored, caller: &Caller, is_within_a_walk: bool) -> Option<()> {
+    fn vouch_for(&self, stored: &mut Stored, caller: &Caller) -> Option<()> {
         let (id, node, thread) = (stored.id, stored.attr.handle, caller.thread.0);
         let (Ok(Value::Attr(attr)), receipt) =
             self.client.cached_with_receipt(caller, &Read::GetAttr { node })?
@@ -215,16 +212,16 @@ impl Shared {
             None => false,
         };
         stored.receipt = receipt;
-        stored.is_in_place = has_a_lent_way || !is_within_a_walk;
-        if !has_a_lent_way && !is_within_a_walk {
+        if !has_a_lent_way {
             self.vouch_for_way_to(id, &mut stored.receipt)?;
         }
         stored.attr = self.kernel.answer_stat(id, thread, self.files.with_own_read(attr, None));
         Some(())
     }
 
-    /// Stands for `follow_moves_above`, if each name above the directory is still good.
-    fn vouch_for_way_to(&self, mut id: INodeNo, receipt: &mut Receipt) -> Option<()> {
+    /// Stands for `follow_moves_above`, if each name above the directory is still good. That a thread has just looked the
+    /// directory up proves nothing, since that may have been for its last call (bug C2841).
+    pub fn vouch_for_way_to(&self, mut id: INodeNo, receipt: &mut Receipt) -> Option<()> {
         for _ in 0..MAX_UNLENT_LEVELS {
             if id == INodeNo::ROOT
                 || self.loans.as_ref().is_some_and(|loans| loans.vouches_for_way_to(id))
@@ -317,7 +314,7 @@ impl Store {
     }
 
     /// Whether it has an answer that may be repeated now.
-    fn has(&mut self, mount: &Shared, id: INodeNo, is_within_a_walk: bool) -> bool {
+    fn has(&mut self, mount: &Shared, id: INodeNo) -> bool {
         if self.answers.get(slot_of(id)).and_then(Option::as_ref).is_none_or(|it| it.id != id) {
             return false;
         }
@@ -329,7 +326,7 @@ impl Store {
             let _runtime = mount.enter_runtime();
             self.reviewed = Some(loans.review());
         }
-        let stored = self.stored(mount, id, now).filter(|it| it.is_in_place || is_within_a_walk);
+        let stored = self.stored(mount, id, now);
         if let Some(stored) = stored.filter(|it| now > it.noted_at.get() + NOTE_REPEATS_EVERY) {
             stored.noted_at.set(now);
             mount.kernel.note_repeated_permissions(id);

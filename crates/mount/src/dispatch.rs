@@ -208,10 +208,10 @@ impl rankfs_fuse::Filesystem for Filesystem {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        if is_past(id) { return self.0.serve(req, reply, |call| call.tell_attributes(id, file, false)) }
-        let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
+        if is_past(id) { return self.0.serve(req, reply, |call| call.tell_attributes(id, file)) }
+        self.0.kernel.note_check(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
-        let tell = |call: Call| call.tell_attributes(id, file, is_within_a_walk);
+        let tell = |call: Call| call.tell_attributes(id, file);
         if id == INodeNo::ROOT { self.0.serve_anybody(req, reply, tell) } else { self.0.serve(req, reply, tell) }
     }
 

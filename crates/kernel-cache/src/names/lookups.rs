@@ -246,9 +246,9 @@ impl Kernel {
         }
     }
 
-    /// Whether the thread's last request was a look-up that found this directory, so that it is in the middle of a walk.
-    /// That also shows where the kernel has the directory. To miss one only costs a check of the names above.
-    pub fn has_just_found(&self, pid: u32, id: INodeNo) -> bool {
+    /// For a request for attributes. Says whether the thread's last request was a look-up that found this directory, which
+    /// shows where the kernel has that. The look-up may have been for an earlier call.
+    pub fn note_check(&self, pid: u32, id: INodeNo) -> bool {
         let ino = self.handle(id).map(|handle| handle.ino);
         let place = self.last_lookups.shard(pid).by_thread.get_mut(&pid).and_then(|last| {
             let is_next = matches!(last.since, Since::Nothing(_))

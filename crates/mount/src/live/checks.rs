@@ -7,7 +7,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use rankfs_client::Read;
+use rankfs_client::{Read, Receipt};
 use rankfs_fuse::{FileHandle, INodeNo};
 use rankfs_proto::{Attr, Caller, Core, Errno, access::EXECUTE};
 use tokio::time::timeout;
@@ -33,12 +33,7 @@ impl Call {
     }
 
     /// For any GETATTR.
-    pub async fn tell_attributes(
-        self,
-        id: INodeNo,
-        file: Option<FileHandle>,
-        is_within_a_walk: bool,
-    ) -> Result<Told> {
+    pub async fn tell_attributes(self, id: INodeNo, file: Option<FileHandle>) -> Result<Told> {
         let (call, mount) = (self.clone(), &self.mount);
         let as_told = |attr: &Attr| (convert::shown(attr.handle.ino), attr.core.clone(), attr.counts);
         let ((shown, core, counts), kept_for) = match mount.kernel.fixed(id) {
@@ -48,7 +43,7 @@ impl Call {
                 call.check_sealed(&node, file.is_some()).await?;
                 (as_told(&node.attr), if mount.keeps_attributes_of(&node) { FOR_GOOD } else { NO_CACHING })
             }
-            None => match call.answer_getattr(id, file, is_within_a_walk).await? {
+            None => match call.answer_getattr(id, file).await? {
                 Some(attr) => (as_told(&attr), NO_CACHING),
                 None => return Ok(Told(None)),
             },
@@ -61,23 +56,17 @@ impl Call {
     }
 
     /// None makes the kernel begin its walk again.
-    async fn answer_getattr(
-        self,
-        id: INodeNo,
-        file: Option<FileHandle>,
-        is_within_a_walk: bool,
-    ) -> Result<Option<Attr>> {
+    async fn answer_getattr(self, id: INodeNo, file: Option<FileHandle>) -> Result<Option<Attr>> {
         let Shared { kernel, loans, .. } = &*self.mount;
         let Some(loans) = loans.as_ref().filter(|_| id != HELPER_DIRECTORY && kernel.directory(id).is_some())
         else {
-            return self.getattr_or_check(id, file, is_within_a_walk).await;
+            return self.getattr_or_check(id, file).await;
         };
         if loans.is_recalling(self.pid) {
             return Ok(loans.answer_recalls_check(self.pid, id));
         }
         loans.begin_check(self.pid, self.privileged(), id).await;
-        let is_in_place = is_within_a_walk || id == INodeNo::ROOT || loans.vouches_for_way_to(id);
-        let Some(attr) = self.getattr_or_check(id, file, is_in_place).await? else { return Ok(None) };
+        let Some(attr) = self.getattr_or_check(id, file).await? else { return Ok(None) };
         loans.end_check(self.pid, id, &attr.core).await;
         Ok(Some(attr))
     }
@@ -96,12 +85,7 @@ impl Call {
         })
     }
 
-    async fn getattr_or_check(
-        &self,
-        id: INodeNo,
-        file: Option<FileHandle>,
-        is_within_a_walk: bool,
-    ) -> Result<Option<Attr>> {
+    async fn getattr_or_check(&self, id: INodeNo, file: Option<FileHandle>) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
         kernel.check_not_misled(pid, id).await?;
         let Some(known) = kernel.directory(id) else {
@@ -131,7 +115,7 @@ impl Call {
         }
         self.rehearse_if_renaming().await;
         self.mount.bound_entries.await_move_for(pid).await;
-        if !is_within_a_walk {
+        if self.mount.vouch_for_way_to(id, &mut Receipt::default()).is_none() {
             self.follow_moves_above(id).await?;
         }
         let attr = self.directory_attr(id).await?;

@@ -314,8 +314,9 @@ fn a_change_does_not_make_the_answer_of_the_next_in_line_void() {
     begin_to_be_asked(&mut scene, first, file, chmod(file, 0o750));
     scene.lift(mute);
     scene.run_for(millis(10));
-    scene.begin(second, chmod(file, 0o700));
+    let next = scene.begin(second, chmod(file, 0o700));
     scene.run_for(millis(30));
+    assert!(!has_succeeded(&scene, next), "it did not have to wait behind a question");
     let stopped = scene.clients[second];
     scene.inflict(Fault::Pause(stopped));
     scene.lift(deaf);
@@ -352,8 +353,9 @@ fn scans_do_not_starve_a_slow_programs_removal() {
     let (node, holder) = (scene.clients[client], scene.server(0));
     let mut mute = scene.block(node, &[holder]);
     let call = begin_to_be_asked(&mut scene, client, file, unlink(dir, "out"));
-    for _answer in 0..5 {
+    for answer in 0..5 {
         mute = let_it_answer(&mut scene, client, mute);
+        assert!(answer > 0 || !has_succeeded(&scene, call), "it was made with no question");
         scene.begin_scan(B, 0);
         scene.run_for(millis(20));
     }
