@@ -184,7 +184,7 @@ def a_list_costs_a_reader_one_look_at_each_step(cluster, a, b):
 
 @case("C2542")
 def a_jobs_own_open_directory_costs_about_a_look_a_trip(cluster, a, b):
-    """`tar -C` keeps one open that it never lists, and so could lock at any time."""
+    """`tar -C` keeps one open that it never lists, and so could lock at any time. Trips for lists take a look too."""
     folder, opened = others_software(a), []
 
     def stat(_):
@@ -192,4 +192,4 @@ def a_jobs_own_open_directory_costs_about_a_look_a_trip(cluster, a, b):
             opened.append(os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NONBLOCK))
         os.stat(folder / "file")
 
-    return within(cluster, a, {"stat": stat}, {"stat": (6, 7)})
+    return within(cluster, a, {"stat": stat}, {"stat": (6, 12)})
