@@ -33,7 +33,7 @@ use crate::{
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
     live::{
         BoundEntries, Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles,
-        Rehearsals, Streams, locks::jobs::Jobs,
+        Rehearsals, Streams, WriteBackTurns, locks::jobs::Jobs,
     },
     options::Atimes,
     outsiders::Shortcomings,
@@ -80,6 +80,7 @@ pub struct Shared {
     pub rehearsals: Rehearsals,
     pub bound_entries: BoundEntries,
     pub closings: Closings,
+    pub write_back_turns: WriteBackTurns,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
@@ -153,6 +154,7 @@ impl Shared {
             rehearsals: Rehearsals::default(),
             bound_entries: BoundEntries::default(),
             closings: Closings::default(),
+            write_back_turns: WriteBackTurns::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
             sealed: Sealed::new(traits.kernel_decides, traits.guards_access),
@@ -185,7 +187,7 @@ impl Shared {
             // The successor has its own from its start.
             kernel_checks_acls: _, hides_groups: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
             // These are empty at rest, or only save time.
-            waiting: _, closings: _, rehearsals: _, recent_groups: _, kills: _, streams: _,
+            waiting: _, closings: _, write_back_turns: _, rehearsals: _, recent_groups: _, kills: _, streams: _,
         } = &**self;
         kernel.pass(parts, client);
         self.pass_sealed(parts);

@@ -29,6 +29,7 @@ pub use containers::bound_entries::BoundEntries;
 pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};
 pub use locks::{LockWaits, Locked, directory_locks::DirectoryLocks, handover::Closings};
+pub use mappings::turns::WriteBackTurns;
 pub use moves::OldName;
 pub use open_files::OpenFiles;
 pub use rehearsals::Rehearsals;

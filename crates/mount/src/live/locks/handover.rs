@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done};
+use futures::{
+    future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done, ready},
+    stream::{self, StreamExt},
+};
 use parking_lot::Mutex;
 use rankfs_client::file::{Access, Job};
 use rankfs_fuse::INodeNo;
@@ -34,6 +37,7 @@ use crate::{
     live::{
         OpenFile,
         locks::jobs::{self, Process, Tenure, Writing},
+        mappings::turns::WRITE_BACKS_FOR_A_RANK,
         open_files::Group,
     },
     serve::{Call, Result, Shared},
@@ -44,6 +48,8 @@ const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
 const PATIENCE_FOR_A_WRITER: Duration = Duration::from_millis(1500);
 /// A grant renews no more than this for other jobs. Hundreds of grants at once would keep the mount from all other calls.
 const MANY_FILES: usize = 64;
+/// For one unlock. More would only take memory while they wait for their turns.
+const HANDED_OVER_AT_ONCE: usize = 128;
 /// For where a guess costs only a short wait.
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
 /// For where a guess would hold up a job for strangers' files, or lose their stores.
@@ -185,6 +191,26 @@ impl Renewal {
     }
 }
 
+impl Leaving {
+    /// A job that ends gives all its locks up at once, and each of those comes here with all its files. So many files take turns.
+    /// A few do not, and so never wait behind another job's.
+    async fn hand_over_stores_to(&self, files: FxHashSet<INodeNo>) -> Result<()> {
+        let Shared { kernel, write_back_turns, .. } = &*self.call.mount;
+        let are_many = files.len() > WRITE_BACKS_FOR_A_RANK;
+        let hand_over = |id| async move {
+            let turn = match kernel.handle(id) {
+                Ok(file) if are_many => write_back_turns.take(file.rank).await,
+                _ => None,
+            };
+            kernel.write_back_unlocked(id).await?;
+            drop(turn);
+            self.call.hand_over_stores(id).await
+        };
+        let outcomes = stream::iter(files).map(hand_over).buffer_unordered(HANDED_OVER_AT_ONCE);
+        outcomes.fold(Ok(()), |all, one| ready(all.and(one))).await
+    }
+}
+
 impl Job for Leaving {
     async fn pass_on(&self) -> Result<()> {
         let (mount, tenures) = (&self.call.mount, &self.locks.tenures);
@@ -194,11 +220,7 @@ impl Job for Leaving {
         // Stores through a mapping are in the kernel alone.
         let (open, mut written_back) = (&self.locks.open, Ok(()));
         if let Stores::Possible(seen) = mount.stores_of_job(open, &holders).await {
-            let write_backs = mount.mapped_by(&holders).await.into_iter().map(async |id| {
-                mount.kernel.write_back_unlocked(id).await?;
-                self.call.hand_over_stores(id).await
-            });
-            written_back = join_all(write_backs).await.into_iter().collect();
+            written_back = self.hand_over_stores_to(mount.mapped_by(&holders).await).await;
             open.locking.job.note(seen.filter(|_| written_back.is_ok()));
         }
 

@@ -1,6 +1,7 @@
 //! Filling the kernel's pages, and taking them back.
 
 mod old_stores;
+pub(super) mod turns;
 
 use std::{ops::Range, sync::Arc};
 

@@ -8,9 +8,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use rankfs_fuse::INodeNo;
-use rankfs_proto::RankId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
     sync::Semaphore,
@@ -29,10 +27,6 @@ const WRITTEN_BACK_AFTER: Duration = Duration::from_secs(5);
 /// Up to this many errands of the helper's cost less than a search of all processes.
 const FEW_FILES: usize = 16;
 const PATIENCE_WITH_A_SEARCH: Duration = Duration::from_secs(1);
-/// Each errand takes a thread of the helper's. The bound is for each rank, so that one which is down holds up no other's files.
-const ERRANDS_FOR_A_RANK: usize = 32;
-
-type Turns = Mutex<FxHashMap<RankId, Arc<Semaphore>>>;
 
 /// A search can be stuck at a stranger's process, and further ones must not gather behind that.
 static SEARCHES: Semaphore = Semaphore::const_new(1);
@@ -41,14 +35,13 @@ impl Shared {
     pub async fn write_old_stores_back(mount: Weak<Shared>) {
         // Each file is in one round at a time, so a rank that is down gathers no errands.
         let mut rounds = FxHashMap::<INodeNo, Weak<()>>::default();
-        let turns = Arc::new(Turns::default());
         while let Some(mut files) = mount.upgrade().map(|mount| mount.kernel.mappable_files_with_pages()) {
             rounds.retain(|_, round| round.strong_count() > 0);
             files.retain(|id| !rounds.contains_key(id));
             if !files.is_empty() {
                 let files: Vec<_> = files.into_iter().map(|id| (id, Arc::new(()))).collect();
                 rounds.extend(files.iter().map(|(id, round)| (*id, Arc::downgrade(round))));
-                tokio::spawn(write_back_later(mount.clone(), files, turns.clone()));
+                tokio::spawn(write_back_later(mount.clone(), files));
             }
             sleep(LOOK_EVERY).await;
         }
@@ -56,7 +49,7 @@ impl Shared {
 }
 
 /// Each file's token is dropped when that file is done with.
-async fn write_back_later(mount: Weak<Shared>, files: Vec<(INodeNo, Arc<()>)>, turns: Arc<Turns>) {
+async fn write_back_later(mount: Weak<Shared>, files: Vec<(INodeNo, Arc<()>)>) {
     sleep(WRITTEN_BACK_AFTER).await;
     let Some(mount) = mount.upgrade() else { return };
     let mapped = if files.len() > FEW_FILES { mapped_by_anybody(&mount).await } else { None };
@@ -65,11 +58,9 @@ async fn write_back_later(mount: Weak<Shared>, files: Vec<(INodeNo, Arc<()>)>, t
         if mount.open_files.all_in(Group::Mappers(id.0)).iter().any(may_be_mapped)
             && let Ok(file) = mount.kernel.handle(id)
         {
-            let new = || Arc::new(Semaphore::new(ERRANDS_FOR_A_RANK));
-            let (kernel, turns) =
-                (mount.kernel.clone(), turns.lock().entry(file.rank).or_insert_with(new).clone());
+            let (kernel, turn) = (mount.kernel.clone(), mount.write_back_turns.take(file.rank));
             tokio::spawn(async move {
-                let _turn = turns.acquire().await;
+                let _turn = turn.await;
                 (kernel.begin_write_back(id).await, drop(round))
             });
         }
