@@ -20,7 +20,7 @@ from library.releases import (
     mount_snapshot,
     unpack,
 )
-from library.rig import case, on
+from library.rig import case, fails, on
 from library.waiting import soon
 
 
@@ -74,14 +74,22 @@ def kill_daemons(cluster):
 
 
 def add_cases(archive):
+    release = archive.name.removesuffix(".tar.xz")
+
     def of_this_release(function):
-        function.__name__ += "_of_" + archive.name.removesuffix(".tar.xz")
+        function.__name__ += "_of_" + release.replace(".", "_")
         return case("E260")(function)
+
+    def finish_the_upgrade(cluster):
+        """A numbered release has left its store at its own level, where this build's mounts are refused."""
+        if "." in release:
+            must(cluster, "up", *SHAPE), must(cluster, "upgrade", "finish")
+        return SHAPE
 
     def as_it_was_left(cluster):
         unpack(cluster, archive)
         must(cluster, "journal", "verify")
-        return SHAPE
+        return finish_the_upgrade(cluster)
 
     def after_killed_starts(cluster):
         """Each start gets further than the last, from before the first monitor to after the last takeover."""
@@ -91,12 +99,12 @@ def add_cases(archive):
             time.sleep(0.03 * 1.5**step)
             start.kill(), start.wait(), kill_daemons(cluster)
             must(cluster, "down")
-        return SHAPE
+        return finish_the_upgrade(cluster)
 
     def restored(cluster):
         unpack(cluster, archive)
         must(cluster, "restore", cluster.folder / "backup")
-        return SHAPE
+        return finish_the_upgrade(cluster)
 
     @of_this_release
     @on(as_it_was_left)
@@ -130,3 +138,26 @@ def status_names_the_build_of_mounts_while_there_are_any(cluster, a, b):
     is_named = soon(lambda: len(builds()) == 1 and builds()[0] in version)
     cluster.unmount()
     return is_named and soon(lambda: not builds()), f"named: {is_named}; afterwards: {builds()}"
+
+
+@case("G2801")
+def a_monitor_that_hangs_can_be_prepared_for_its_restart_and_no_other_can(cluster, a, b):
+    ill, other = [it for it in cluster.status()["monitors"] if not it["leader"]]
+    os.kill(ill["pid"], signal.SIGSTOP)
+    try:
+        prepare = [*cluster.command, "upgrade", "prepare"]
+        with subprocess.Popen([*prepare, other["name"]], stderr=subprocess.PIPE, text=True) as refused:
+            said = refused.stderr.readline()
+            refused.kill()
+        status = subprocess.run(["timeout", "90", *prepare, ill["name"]], check=False, capture_output=True).returncode
+    finally:
+        os.kill(ill["pid"], signal.SIGCONT)
+    return status == 0 and said.startswith("Waiting"), f"it gave {status}, and of the other: {said}"
+
+
+@case("H2802")
+def the_administrators_folder_needs_no_clients_credential(cluster, a, b):
+    """The one that `rankfs init` makes has none."""
+    (cluster.folder / "cluster/credentials/client.pem").unlink()
+    must(cluster, "fs", "mkdir", ":/software"), must(cluster, "seal", ":/software")
+    return fails(os.mkdir, a / "software/late"), "it was made and sealed"

@@ -33,7 +33,7 @@ pub async fn prepare(admin: &Admin, name: &str, patience: Duration, tell: impl F
         let is_busy =
             held.and_then(|it| it.status.as_ref()).is_some_and(|it| it.counters.sessions >= MANY_CLIENTS);
         let whole_for = if is_busy { WHOLE_WITH_SPARES_FOR } else { WHOLE_FOR };
-        if let Some(lack) = lack(&status, is_monitor) {
+        if let Some(lack) = lack(&status, name, is_monitor) {
             ensure!(
                 began.elapsed() < patience,
                 "{name} cannot be spared, because {lack}: see `rankfs status`"
@@ -56,10 +56,10 @@ pub async fn prepare(admin: &Admin, name: &str, patience: Duration, tell: impl F
     }
 }
 
-/// Why the cluster cannot spare a daemon now.
-fn lack(status: &ClusterStatus, is_monitor: bool) -> Option<String> {
-    let monitors =
-        status.monitors.iter().filter(|it| it.pid.is_none() || it.trouble.is_some() || it.apart.is_some());
+/// Why the cluster cannot spare this daemon now. A monitor's own trouble is no reason, since a restart may be its cure.
+fn lack(status: &ClusterStatus, name: &str, is_monitor: bool) -> Option<String> {
+    let others = status.monitors.iter().filter(|it| it.name != name);
+    let monitors = others.filter(|it| it.pid.is_none() || it.trouble.is_some() || it.apart.is_some());
     let monitors = monitors.map(|it| format!("monitor {} is down or in trouble", it.name));
     let leaderless = status.ranks.is_empty() || !status.monitors.iter().any(|it| it.leader);
     let ranks = status.living_ranks().filter(|it| it.phase != Some(Phase::Active) || it.handing_over);

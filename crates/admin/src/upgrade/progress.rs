@@ -96,7 +96,7 @@ impl Progress {
             )
         });
         let finish = (level < target).then(|| {
-            let advice = "Run the new release's `rankfs upgrade finish`. Until then any daemon can be put back, and new mounts are refused.";
+            let advice = "Run the new release's `rankfs upgrade finish`. Until then any daemon can be put back, and mounts of the new release are refused.";
             ("finish", advice.to_owned())
         });
         let last = clients_to(target).filter(|_| level < target);

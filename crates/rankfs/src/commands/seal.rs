@@ -35,7 +35,7 @@ pub struct Args {
     /// Make just this directory's name, owner and mode permanent, which cannot be undone (for administrators)
     #[arg(long)]
     name: bool,
-    /// The name of a credential in the cluster's folder [default: client, or admin with --name]
+    /// The name of a credential in the cluster's folder [default: client, or admin with --name or if the folder has only that]
     #[arg(long, value_name = "NAME")]
     credential: Option<String>,
 }
@@ -48,7 +48,9 @@ pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> R
         let done = if remove { remove_through_mount(&path) } else { seal_through_mount(&path).await };
         return done.with_context(context);
     }
-    let credential = credential.as_deref().unwrap_or(if name { "admin" } else { "client" });
+    let credential = credential
+        .as_deref()
+        .unwrap_or_else(|| if name { "admin" } else { session::default_credential(dir) });
     let work = async |paths: &Paths| {
         let path = typed_path::resolve(paths, &path, last).await?;
         let path = typed_path::as_path(&path);

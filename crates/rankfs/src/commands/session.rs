@@ -4,11 +4,18 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use rankfs_client::{Client, Options, Paths};
+use rankfs_net::Credential;
 use rankfs_proto::Caller;
 use tokio::{select, signal::ctrl_c, time::sleep};
 
 const HINT_AFTER: Duration = Duration::from_secs(5);
 pub const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// For a command that any client may give. The administrator's folder of a deployed cluster has no client's credential.
+pub fn default_credential(dir: &Path) -> &'static str {
+    let has = |name| Credential::load(dir, name).is_ok();
+    if has("client") || !has("admin") { "client" } else { "admin" }
+}
 
 /// Closes the sessions whatever happens, or the ranks would keep their grants until an eviction.
 pub async fn run(

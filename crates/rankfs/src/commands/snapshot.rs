@@ -10,7 +10,6 @@ use rankfs_admin::{
     snapshots,
 };
 use rankfs_client::Client;
-use rankfs_net::Credential;
 use rankfs_proto::{
     Caller,
     snapshot::{MAX_SNAPSHOTS, Schedule, Snapshot, SnapshotList, SnapshotRequest, is_for_backups},
@@ -69,10 +68,9 @@ pub enum Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let has = |name| Credential::load(dir, name).is_ok();
     let credential = match &args {
         Args::List { credential: Some(named), .. } => named,
-        Args::List { .. } if has("client") || !has("admin") => "client",
+        Args::List { .. } => session::default_credential(dir),
         _ => "admin",
     };
     session::run(dir, credential, Caller::root(), async |paths| match &args {

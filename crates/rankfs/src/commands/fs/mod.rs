@@ -27,9 +27,9 @@ use super::{
 #[derive(clap::Args)]
 #[command(after_help = typed_path::HELP)]
 pub struct Args {
-    /// The name of a credential in the cluster's folder
-    #[arg(long, global = true, default_value = "client", value_name = "NAME")]
-    credential: String,
+    /// The name of a credential in the cluster's folder [default: client, or admin if the folder has only that]
+    #[arg(long, global = true, value_name = "NAME")]
+    credential: Option<String>,
     #[command(subcommand)]
     operation: Operation,
 }
@@ -99,7 +99,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let mask = umask(Mode::empty());
     umask(mask);
     let caller = Caller { umask: mask.bits() as u16, ..rankfs_client::current_user() };
-    session::run(dir, &args.credential, caller, async |fs| perform(fs, args.operation).await).await
+    let credential = args.credential.as_deref().unwrap_or_else(|| session::default_credential(dir));
+    session::run(dir, credential, caller, async |fs| perform(fs, args.operation).await).await
 }
 
 async fn perform(fs: &Paths, operation: Operation) -> Result<()> {
