@@ -232,7 +232,7 @@ impl Terms {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRank {
-    // New variants go last, since `cases/access.py` knows these by their places.
+    // New variants go last, since `cases/library/protocol.py` knows these by their places.
     Hello(Hello),
     /// A change that was answered early, with what that reply said.
     Replay {
@@ -393,7 +393,7 @@ impl ToRank {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToClient {
-    // New variants go last, since `cases/access.py` knows these by their places.
+    // New variants go last, since `cases/library/protocol.py` knows these by their places.
     /// The session is durable and so is every replay. This also grants a lease from `Hello::sent`.
     Welcome,
     /// The session is over; open a new one. Of its unacknowledged changes, these committed and the

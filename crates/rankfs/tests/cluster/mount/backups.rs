@@ -1,4 +1,4 @@
-//! Backups of only the metadata, and restores after its pool is lost. `cases/backups.py` has those with contents.
+//! Backups of only the metadata, and restores after its pool is lost. `cases/backups/backups.py` has those with contents.
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
