@@ -158,6 +158,9 @@ def a_monitor_that_hangs_can_be_prepared_for_its_restart_and_no_other_can(cluste
 @case("H2802")
 def the_administrators_folder_needs_no_clients_credential(cluster, a, b):
     """The one that `rankfs init` makes has none."""
-    (cluster.folder / "cluster/credentials/client.pem").unlink()
+    credential = cluster.folder / "cluster/credentials/client.pem"
+    credential.write_text("damaged")
+    assert cluster.run("fs", "mkdir", ":/software").returncode, "a damaged credential was passed over"
+    credential.unlink()
     must(cluster, "fs", "mkdir", ":/software"), must(cluster, "seal", ":/software")
     return fails(os.mkdir, a / "software/late"), "it was made and sealed"

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use rankfs_client::{Client, Options, Paths};
-use rankfs_net::Credential;
+use rankfs_net::{Credential, CredentialError};
 use rankfs_proto::Caller;
 use tokio::{select, signal::ctrl_c, time::sleep};
 
@@ -13,7 +13,8 @@ pub const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// For a command that any client may give. The administrator's folder of a deployed cluster has no client's credential.
 pub fn default_credential(dir: &Path) -> &'static str {
-    let has = |name| Credential::load(dir, name).is_ok();
+    // One that is damaged must be reported, and not passed over for one with more rights.
+    let has = |name| !matches!(Credential::load(dir, name), Err(CredentialError::Missing(_)));
     if has("client") || !has("admin") { "client" } else { "admin" }
 }
 
