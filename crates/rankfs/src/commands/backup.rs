@@ -135,7 +135,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
                 "{folder} has the metadata of {ranks} ranks, in {} MiB. The snapshot {name} keeps the files' contents for it.",
                 bytes.div_ceil(1 << 20)
             ),
-            false => format!("{folder} has {name}, with the files' contents. It lacked {}.", BinaryBytes(new_bytes)),
+            false => format!("{folder} has {name}, with the files' contents. It copied {}.", BinaryBytes(new_bytes)),
         })?;
         say(format_args!("Backups in the folder: {}, the oldest from {}.", kept.len(), snapshot::taken(&kept[0].snapshot)))
     })
