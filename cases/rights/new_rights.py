@@ -1,4 +1,4 @@
-"""A directory's new mode counts at once on other nodes, though the kernel drops answers that cross older ones."""
+"""A new mode counts at once on other nodes, though the kernel drops answers that cross older ones."""
 
 import multiprocessing
 import os
@@ -11,10 +11,19 @@ from library.rig import become, case, expected_to_fail
 from library.rights import FRIEND, STRANGER, by
 
 
-def wrong_answers(a, b, judged_mode):
+def walks_through(directory):
+    return os.access("inner", os.F_OK, dir_fd=directory)
+
+
+def may_read(file):
+    """That path has no look-up of the file, nor has one to a file that is bound somewhere."""
+    return os.access(f"/proc/self/fd/{file}", os.R_OK)
+
+
+def wrong_answers(a, b, judged_mode, name="dir", is_allowed=walks_through):
     """Others keep asking about the directory, and are often preempted with an answer that they have yet to take in."""
     (a / "dir/inner").mkdir(parents=True)
-    directory, (ours, theirs) = os.open(b / "dir", os.O_PATH), multiprocessing.Pipe()
+    directory, (ours, theirs) = os.open(b / name, os.O_PATH), multiprocessing.Pipe()
     cores = sorted(os.sched_getaffinity(0))[:2]
 
     def watch(call):
@@ -25,16 +34,16 @@ def wrong_answers(a, b, judged_mode):
     def friend():
         os.sched_setaffinity(0, cores), become(FRIEND)
         while theirs.recv():
-            theirs.send(os.access("inner", os.F_OK, dir_fd=directory))
+            theirs.send(is_allowed(directory))
 
-    calls = [lambda: os.fstat(directory)] * 2 + [lambda: os.access("inner", os.F_OK, dir_fd=directory), int, int]
+    calls = [lambda: os.fstat(directory)] * 2 + [lambda: is_allowed(directory), int, int]
     processes = [start(friend), *(start(watch, call) for call in calls)]
     wrong, turns, end = [], 0, time.monotonic() + 15
     while time.monotonic() < end:
         turns += 1
         mode = 0o700 if turns % 2 else 0o755
         time.sleep(0.002)
-        (a / "dir").chmod(mode)
+        (a / name).chmod(mode)
         ours.send(True)
         if ours.recv() != (mode == 0o755) and mode == judged_mode:
             wrong.append(turns)
@@ -76,3 +85,21 @@ def a_quiet_directorys_new_mode_counts_where_the_helper_cannot_get(cluster, a, b
 @expected_to_fail
 def so_does_a_busy_ones(cluster, a, b):
     return wrong_answers(*cover(a, b), 0o755)
+
+
+@case("C2760")
+def a_busy_pipe_that_another_node_closes_lets_nobody_in(cluster, a, b):
+    os.mkfifo(a / "pipe")
+    return wrong_answers(a, b, 0o700, "pipe", may_read)
+
+
+@case("C2760")
+def nor_does_a_file(cluster, a, b):
+    (a / "file").touch()
+    return wrong_answers(a, b, 0o700, "file", may_read)
+
+
+@case("C2760")
+def a_busy_file_that_another_node_opens_refuses_nobody(cluster, a, b):
+    (a / "file").touch()
+    return wrong_answers(a, b, 0o755, "file", may_read)

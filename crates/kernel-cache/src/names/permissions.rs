@@ -4,7 +4,7 @@
 //! judges by the old ones. Three things do that.
 //!
 //! - **An older answer that it takes in late.** Only one can, because it then drops all the rest. So a look-up and
-//!   the check that follows it are enough. A directory's check often has no look-up, so it waits until the helper has had the
+//!   the check that follows it are enough. A check may have no look-up, so it waits until the helper has had the
 //!   kernel [keep the new rights](Kernel::make_keep_mode). If the helper cannot get there, the walk is made twice. And the mount
 //!   itself refuses a walk that the new rights keep out (bugs C2520 and C2521).
 //! - **A write.** Those can come without end, so the [`helper`](crate::helper) touches a file that is open.

@@ -82,23 +82,20 @@ impl Kernel {
     async fn try_to_make_keep_mode(&self, id: INodeNo, core: &Core) -> bool {
         let cleared_at = self.inodes.with(id, |known| {
             if known.permissions.keeping == Keeping::Unknown {
-                // For a directory the helper's first check does that. A notice would also spoil the answers of those who wait,
-                // which are all that the kernel gets if the helper cannot reach it.
-                if core.kind != Kind::Directory {
-                    self.drop_pending_answers(id);
-                }
                 known.permissions.keeping = Keeping::Cleared { at: Instant::now(), has_helper_asked: false };
             }
             let Keeping::Cleared { at, .. } = known.permissions.keeping else { return None };
             Some((at, known.openings > 0))
         });
         let Some((at, is_open)) = cleared_at else { return false };
+        // It asks twice. A late answer can spoil the first, but the kernel then drops all older ones. A notice would do that too,
+        // and also drop the answers of those who wait, which are all that the kernel gets if the helper fails.
         let asking = async {
             match core.kind {
                 Kind::Directory => self.walk(self.directory_path(id)?.join("./.")).await.ok(),
                 // A write would spoil the answer to a look-up.
                 _ if is_open => self.helper.touch(id).await.ok(),
-                _ => self.helper.links(id).await.ok().map(drop),
+                _ => self.helper.links(id).await.and(self.helper.links(id).await).ok().map(drop),
             }
         };
         let has_returned = timeout(PATIENCE, asking).await == Ok(Some(()));

@@ -102,11 +102,17 @@ impl Call {
             }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
-            if kernel.has_new_permissions(id)
-                && self.mount.files.is_open(attr.handle.ino)
-                && callers::waits_in(pid, CHECK).await == Ok(true)
-            {
-                kernel.renew_permissions(id, &attr.core).await;
+            if kernel.has_new_permissions(id) {
+                let is_open = self.mount.files.is_open(attr.handle.ino);
+                if (is_open || self.needs_the_helpers_check(id) && !kernel.is_the_helper(pid))
+                    && callers::waits_in(pid, CHECK).await == Ok(true)
+                {
+                    if is_open {
+                        kernel.renew_permissions(id, &attr.core).await;
+                    } else {
+                        kernel.make_keep_mode(id, &attr.core).await;
+                    }
+                }
             }
             return Ok(Some(attr));
         };
@@ -121,7 +127,7 @@ impl Call {
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
-        if kernel.may_take_old_permissions(id) && callers::overrides_every_mode(std::process::id()) {
+        if self.needs_the_helpers_check(id) {
             if kernel.is_the_helper(pid) {
                 kernel.note_helpers_check(id, &attr.core);
                 return Ok(Some(attr));
@@ -138,6 +144,11 @@ impl Call {
             return Err(Errno::Denied);
         }
         Ok(Some(attr))
+    }
+
+    /// Whether the kernel may judge by old rights unless the helper asks first. That is refused its list, so it needs capabilities.
+    fn needs_the_helpers_check(&self, id: INodeNo) -> bool {
+        self.mount.kernel.may_take_old_permissions(id) && callers::overrides_every_mode(std::process::id())
     }
 
     /// Whether the thread is in a check of this directory, which the kernel would fail if it took these attributes in.
