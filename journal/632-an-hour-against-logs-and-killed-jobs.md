@@ -3,7 +3,7 @@
 [510](510-an-attack-on-the-lease-on-logs.md) and [519](519-attacking-looks-walks-and-turns.md) had 7 and 10 minutes where 30 each were planned. A tester (a model) who wrote none of it then attacked [the lease on logs](516-a-jobs-own-log.md), [confirming only what was looked at](508-confirming-only-what-was-looked-at.md), and the mount's fast path.
 It used a development build of `968c2e3c` on real processes: three ranks, two standbys, two or more mounts and the local store. The trials were scripts that ran side by side, on three cores of a very busy machine. So the minutes below overlap.
 
-**It found [C2840](bug-C2840-a-followed-log-costs-two-seconds.md) and [C2841](bug-C2841-dot-dot-is-old-after-a-look-up.md),** which are mended, and one limit that the documents had put too narrowly.
+**It found [C2840](bug-C2840-a-followed-log-costs-two-seconds.md) and [C2841](bug-C2841-dot-dot-is-old-after-a-look-up.md),** which are mended, [C2842](bug-C2842-a-listing-undoes-a-later-time.md), which is open, and one limit that the documents had put too narrowly.
 
 ## Logs: 41 minutes
 Each trial has one to three processes that append numbered lines of up to 150 KB, through a mount or the library. Others read the log, append to it, or link, rename or touch it from another node. In two of three, a writer is killed and run again elsewhere, with or without a truncation.
@@ -58,7 +58,7 @@ Busy readers of four users make 41 kinds of call, by whole paths, through a link
 Those and the next had about 340 faults. With no fault, the longest call took 0.5 s.
 
 Two further changes had four minutes: a check of a changing directory is told by its system call, and a directory that has just been listed stays on the fast path. 26,000 link counts of a directory that both nodes were filling were all exact.
-In 14 of 220 listings, the lister's own `stat` still showed the time of access that had been set by hand just before. The new one showed within about a second. `968c2e3c` did the same, in 2 of 44, and it was not traced. Times of access are allowed to lag.
+Times of access were not. About one in 16 that had been set by hand was undone by an earlier listing, which is [C2842](bug-C2842-a-listing-undoes-a-later-time.md). And after 17 of 220 listings, the lister's own `stat` still showed the old time. That was not traced, and such times are allowed to lag. `968c2e3c` shows both too.
 
 The cores were never idle, so the pollers were mostly starved or barred. That tries their eviction hard, and their ordinary work little.
 

@@ -146,3 +146,19 @@ def an_opening_beside_a_reader_moves_no_atime_unless_it_reads(cluster, a, b):
     assert not has_moved(b / "f", A_WHILE)
     os.close(os.open(a / "f", os.O_RDONLY))
     return not (is_moved := has_moved(b / "f", 5)), f"the time of access has moved: {is_moved}"
+
+
+@case("C2842")
+@expected_to_fail
+def a_listing_does_not_undo_a_time_that_another_node_sets_after_it(cluster, a, b):
+    """The first `utime` takes the directory's times out of the lister's cache."""
+    names = [f"dir{nth}" for nth in range(20)]
+    for name in names:
+        (b / name).mkdir()
+        (a / name).stat()
+        os.utime(b / name, (500, 505))
+        os.listdir(a / name)
+        os.utime(b / name, (1000, 1005))
+    time.sleep(3)
+    undone = sum((b / name).stat().st_atime != 1000 for name in names)
+    return not undone, f"{undone} of {len(names)} times of access were undone"
