@@ -58,7 +58,7 @@ Busy readers of four users make 41 kinds of call, by whole paths, through a link
 Those and the next had about 340 faults. With no fault, the longest call took 0.5 s.
 
 Two further changes had four minutes: a check of a changing directory is told by its system call, and a directory that has just been listed stays on the fast path. 26,000 link counts of a directory that both nodes were filling were all exact.
-Times of access were not. About one in 16 that had been set by hand was undone by an earlier listing, which is [C2842](bug-C2842-a-listing-undoes-a-later-time.md). And after 17 of 220 listings, the lister's own `stat` still showed the old time. That was not traced, and such times are allowed to lag. `968c2e3c` shows both too.
+Times of access were not. Of 220 that had been set by hand, 16 were undone by an earlier listing, which is [C2842](bug-C2842-a-listing-undoes-a-later-time.md). And after 18 of 220 listings, the lister's own `stat` still showed the old time. That was not traced, and such times are allowed to lag. `968c2e3c` shows both too.
 
 The cores were never idle, so the pollers were mostly starved or barred. That tries their eviction hard, and their ordinary work little.
 
