@@ -19,7 +19,7 @@
  * remove or empty their file. A client's first write waits until it has reached the data pool, and gives -EIO
  * if that is not set up for it. On RADOS, exit waits for a connection to Ceph that is still being made, which
  * takes 10 s if Ceph is silent. But an exit on another thread than the main one can crash the program in the
- * moment in which librados is loaded, as by the first rankfs_connect.
+ * moment in which librados is loaded, as by the first read or write.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
@@ -53,7 +53,6 @@ struct rankfs_dirent {
 
 /* `cluster` is the folder with rankfs.toml, or NULL for $RANKFS_CLUSTER or else .rankfs. `credential`
  * is the name of one in that folder, or NULL for "client". The client acts as this process's user.
- * It first reads the data pool's list of revoked monitors, and waits 2 s for that at most.
  * It gives EMFILE or EAGAIN if the process is nearly out of descriptors or threads. */
 int rankfs_connect(const char *cluster, const char *credential, struct rankfs **fs);
 /* Why this thread's last rankfs_connect failed. The text lasts until its next one. */

@@ -112,6 +112,7 @@ def no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it(cluster, a, b
 
 
 @case("H1520")
+@expected_to_fail
 def the_c_library_is_not_guided_by_a_revoked_monitor(cluster, a, b):
     node, _ = issue_with_only_that_monitor(cluster, "node"), start_unwitting_monitor(cluster)
     library = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so"))

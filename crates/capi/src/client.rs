@@ -7,7 +7,7 @@ use std::{
     os::unix::ffi::OsStrExt,
 };
 
-use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files, revocations::Reader};
+use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
 use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 
@@ -84,8 +84,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         };
         // The store's files are named from there, and are read later, when the program may be in another directory.
         let dir = std::path::absolute(&dir).unwrap_or(dir.into());
-        let revocations = Some(Reader::OwnConnection);
-        let mut options = Options { dies_with_its_callers: true, revocations, ..Options::default() };
+        let mut options = Options { dies_with_its_callers: true, ..Options::default() };
         if let Ok(name) = credential.bytes() {
             options.credential = String::from_utf8_lossy(name).into_owned();
         }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rankfs_store::{SharedStore, StoreConfig};
+use rankfs_store::StoreConfig;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,14 +15,6 @@ pub const OBJECT: &str = "revoked-credentials";
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// For a helper that does not even get to keep that time, or a local disk that hangs.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug)]
-pub enum Reader {
-    /// On RADOS that is a child process, which leaves nothing running.
-    Helper,
-    /// For a library, whose host would see a child. It must tell the store when [exit begins](rankfs_store::begin_exit).
-    OwnConnection,
-}
 
 pub fn encode(names: &BTreeSet<String>) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(names).expect("names can be encoded");
@@ -40,10 +32,4 @@ pub fn decode(bytes: &[u8]) -> Option<BTreeSet<String>> {
 pub async fn known_to(store: &StoreConfig, patience: Duration) -> BTreeSet<String> {
     let read = timeout(LONGEST_WAIT, store.glance_at_data(OBJECT, patience)).await;
     read.ok().and_then(|bytes| decode(&bytes.ok()?)).unwrap_or_default()
-}
-
-/// The same by this process's own connection to the data pool.
-pub(crate) async fn known_in(pool: impl Future<Output = Option<&SharedStore>>) -> BTreeSet<String> {
-    let read = async { decode(&pool.await?.load(OBJECT).await.ok()?.0) };
-    timeout(PATIENCE, read).await.ok().flatten().unwrap_or_default()
 }

@@ -44,7 +44,7 @@ pub(crate) use succession::SavedClient;
 use crate::{
     ConnectError, Error, Loss, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
     machine::{Call, ClientMachine, Config, Inquiry, LockNews},
-    revocations::{self, Reader},
+    revocations,
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -67,10 +67,10 @@ pub struct Options {
     pub is_command: bool,
     /// See [`Config::dies_with_its_callers`].
     pub dies_with_its_callers: bool,
-    // None by default. It keeps a revoked monitor from guiding a new client. It is off because on RADOS it costs a login to Ceph,
-    // which load generators and tests do without. Mounts, commands and the C library turn it on. See journal bug-H1520.
-    /// What reads the [list of revocations](crate::revocations) before the client believes a monitor.
-    pub revocations: Option<Reader>,
+    // Off by default. It keeps a revoked monitor from guiding a new client. It is off because on RADOS it starts a child process,
+    // which a library's host would see. Turn it on in a program of our own, as mounts and commands do. See journal bug-H1520.
+    /// It reads the [list of revocations](crate::revocations) before it believes a monitor.
+    pub reads_revocations: bool,
 }
 
 impl Default for Options {
@@ -82,7 +82,7 @@ impl Default for Options {
             snapshot: None,
             is_command: false,
             dies_with_its_callers: false,
-            revocations: None,
+            reads_revocations: false,
         }
     }
 }
@@ -119,15 +119,6 @@ impl Cluster {
                 Err(None) => return Err(Error::Closed),
                 Ok(store) => return Ok(store.clone()),
             }
-        }
-    }
-
-    async fn read_revocations(&self, reader: Reader) -> BTreeSet<String> {
-        match (reader, &self.pools.store) {
-            (Reader::OwnConnection, rankfs_store::StoreConfig::Rados { .. }) => {
-                revocations::known_in(async { self.try_to_open_data().await.ok() }).await
-            }
-            (_, store) => revocations::known_to(store, revocations::PATIENCE).await,
         }
     }
 
@@ -195,8 +186,9 @@ impl Connector {
             None => ClientMachine::new(config),
         };
         let mut shell = Shell::new(machine, cluster.credential.clone(), cluster.data_watch.clone(), mapped);
-        if let Some(reader) = cluster.options.revocations {
-            let read = async || Arc::new(cluster.read_revocations(reader).await);
+        if cluster.options.reads_revocations {
+            let read =
+                async || Arc::new(revocations::known_to(&cluster.pools.store, revocations::PATIENCE).await);
             shell.revoked = cluster.revoked.get_or_init(read).await.clone();
         }
         let (stopped, pacing) = (shell.stopped.clone(), shell.pacing.clone());

@@ -209,11 +209,8 @@ fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
 }
 
 fn settings(dir: &Path, args: &Args) -> Result<(rankfs_client::Options, Options)> {
-    let mut client = rankfs_client::Options {
-        dies_with_its_callers: true,
-        revocations: Some(rankfs_client::revocations::Reader::Helper),
-        ..<_>::default()
-    };
+    let mut client =
+        rankfs_client::Options { dies_with_its_callers: true, reads_revocations: true, ..<_>::default() };
     let mut options = Options::new(dir.display().to_string());
     options.allow_other = rustix::process::geteuid().is_root();
     let (credentials, others): (Vec<_>, Vec<_>) =

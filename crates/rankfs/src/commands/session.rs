@@ -44,7 +44,7 @@ async fn run_until(
         credential: credential.to_owned(),
         connect_timeout: HINT_AFTER,
         is_command: true,
-        revocations: Some(rankfs_client::revocations::Reader::Helper),
+        reads_revocations: true,
         ..Options::default()
     };
     let client = Client::connect(dir, options).await?;
