@@ -58,3 +58,15 @@ I did not have clients subtract their own lateness. That would leave the half of
 
 One round is a little better here. I kept two, because the rate counts requests, and a mount with many jobs puts several in a packet.
 These runs also show that G2600 is commoner than its entry had said: 14 of 24.
+
+## With the mend
+`968c2e3c` with it, built for release, on three cores of a busy machine. One run each:
+
+| Queue | Calls a second, in periods of 5 s. The link fills in the second | The longest call, s | Takeovers |
+|---|---|---|---|
+| 2,000 | 934, 139, 215, 905, 1,061, 1,155 | 11.1 | 0 |
+| 200 | 881, 398, 805, 937, 1,034, 1,117 | 11.7 | 1 |
+
+G630's case passed, and so did the simulator's tests. The three new tests failed without the mend.
+Another model attacked it. With a link that is full only towards the holder, the longest call took 14.1 s against 14.2 before. With a queue of 20,000 it took 36.8 against 37.4, and in a run of 150 s, in which the pauses can fade, 12.4 against 12.5.
+[At full size](593-the-last-run-at-full-size.md) no link collapsed.

@@ -3,6 +3,7 @@
 State: open
 
 **How it shows.** `CUT=no CLIENTS=900 RATE=1800 PACKETS=3000 QUEUE=200 scripts/bad-links` deposed a holder in 2 of 5 runs, with various settings. Calls waited up to 13 s, and then the successor served as well as its link allowed.
+[On a quiet machine](592-pausing-only-for-lost-packets.md), 14 of 24 runs had a takeover, with queues of 200 and of 2,000, and calls waited up to 23 s.
 
 **Found by.** [Mending G630](532-keeping-the-queue-out-of-the-network.md).
 

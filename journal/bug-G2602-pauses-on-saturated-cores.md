@@ -22,4 +22,4 @@ G630's load ran once with it, on cores that it shared with another benchmark, an
 
 **Mend.** Clients pause only while their holder's machine has lately had to send many packets again, and for at most twice the time in which it serves them all once ([592](592-pausing-only-for-lost-packets.md)).
 
-**Test.** `delayed.rs` among the server's tests.
+**Test.** `delayed.rs` among the server's tests. All three failed without the mend. Nothing in CI tests the reading of the kernel's count, which G630's case needs.
