@@ -62,6 +62,14 @@ Times of access were not. Of 220 that had been set by hand, 16 were undone by an
 
 The cores were never idle, so the pollers were mostly starved or barred. That tries their eviction hard, and their ordinary work little.
 
+## The last mends, on `94cc8a2f`
+Each had five minutes, beside paused and cut-off nodes, takeovers, moves and replaced mounts. Neither broke.
+
+| Mend | Trial |
+|---|---|
+| [C2760](bug-C2760-an-old-mode-judges-a-file-with-no-look-up.md) | The same comparison with tmpfs, mostly of a file and a pipe by `/proc/self/fd`: 1.6 million calls beside 872 changes |
+| [B2800](bug-B2800-unlocks-beside-thousands-of-files.md) | Three jobs on two nodes take turns under one `flock` to store to 140 mapped files, and every third tenure ends by an exit. All 633 saw their predecessor's stores |
+
 ## A second reading of the changed tests
 Commit `1baf030b` changed `sim/tests/sim/callers.rs`. A change with no look is now made unasked, so the scripts that need a question have a third client look first. **They are as strict as before:** no assertion or limit changed, the kill with the request on its way is staged as it was, and the breaches that they served are still noticed.
 
