@@ -113,3 +113,5 @@ No answer was wrong in these runs, nobody was evicted, and no rank moved but by 
 
 ## Changes that I read
 Those for I2684 and G2720, the larger slices of hellos, and the prefetching in a replay. I found no fault. They landed after this run's build, so none of them ran at this size.
+I then ran `94cc8a2f` for eight minutes on three busy cores: `storm` with 600 and 1,800 clients, `dead-clients`, `long-journal --scale 0.02`, and six faults of `failover` with 600 clients. No answer was wrong, and nobody was evicted or deposed.
+One `storm` and a small `worst-day` did not end within my limit of 100 s. That `storm` passed when given longer, and `worst-day` was not run again.
