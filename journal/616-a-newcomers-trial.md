@@ -32,6 +32,8 @@ But the root's `cgroup.subtree_control` had only `memory pids`, so no `fuse-poll
 It took `cpu` away again when that unit stopped, and the mount went on serving. The guide now says when the option gains. The mount does not turn the controller on, since systemd owns that file.
 
 ## Upgrades
+That took 30 minutes: 22 with `968c2e3c` as the new release, and 8 with `dba2c266` or `94cc8a2f`.
+
 | Tried, under the jobs | Result |
 |---|---|
 | All daemons forward, all back, and forward again, with backups by both builds in one folder | No call failed |
@@ -40,6 +42,8 @@ It took `cpu` away again when that unit stopped, and the mount went on serving. 
 | `finish` beside a frozen old standby, a daemon that is put back, killed monitors, killed machines, a second `finish`, a paused Ceph, a full pool and a node that is cut off; and `finish` killed | The level rose or did not, and `check` was clean each time. Old daemons then exit, and say why |
 | Every daemon put back too late | Jobs waited until the new program was back |
 | Mounts and programs of the library that are too new, and a mount and a server of 0.1.0 | Refused, with the remedy |
+| A cluster with one monitor, which gains two old ones midway | No call failed, and `finish` waited for those |
+| The old program on a folder that has one backup from after `finish` | It refuses the whole folder until that one is moved out. So the guide now asks for a new folder |
 | `prepare` for a monitor that is down | [G2801](bug-G2801-prepare-waits-for-its-own-monitor.md) |
 | `needrestart` | [G2803](bug-G2803-needrestart-restarts-the-daemons.md) |
 
@@ -53,6 +57,10 @@ It took `cpu` away again when that unit stopped, and the mount went on serving. 
 | 540,000 known inodes and 10,000 open files | Refused twice at the default of 2 s. With `--within 20` it held calls up for 3.4 and 3.5 s, on these starved cores. The job's exit then met [B2800](bug-B2800-unlocks-beside-thousands-of-files.md) |
 
 Two small things stay. `systemctl reload` of a mount of 0.1.0 logs that it cannot be replaced, and exits with 0. And a user who has no `/run/user/UID` cannot have a mount replaced, for which the message guesses at other causes.
+
+## Installed outside the checkout
+The `.deb` had a debug build of `e72b2141`'s code, and `cargo install --git --debug` built `31b84582` without optimisation. In the containers, each ran the README's demonstration, and opened the stores of all four releases, with every file's digest right and a clean `check`.
+The package's program and its copy of the example pipeline, on three samples, gave the disk's 120 variants while the two mounts were replaced 116 times. Cargo calls the package 0.1.0, though the program says 0.3.0.
 
 ## Samba and Apptainer
 | | Worked | Not tried |
