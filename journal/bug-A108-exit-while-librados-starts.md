@@ -28,9 +28,10 @@ The price: a program that writes only small files can no longer do so while Ceph
 **The limit.** A program can still exit while *another* of its threads is within that first write. A tester's did so within 0.3 s of starting four writers, and died of SIGSEGV or SIGABRT in 5 of 70 runs of `bec01b4e`, and in 7 of 70 since. No byte had been accepted. The header now says so.
 
 **A mend for that limit.** The main thread has a variable again, whose end is the only sign of `exit` that comes before the handlers of librados. It waits for an attempt that is under way, and bars new ones, whose transfers then go by the helper ([C2342](bug-C2342-a-first-write-from-exits-flush-hangs.md)).
-The variable is made when the library is loaded, so that thread need never have called it. `a_program_can_exit_during_another_threads_first_write` lost 20 of 24 programs on `968c2e3c`, and none now. The older cases hide Ceph's configuration during `rankfs_connect`, which would otherwise leave them nothing to stage.
+The variable is made when the library is loaded, so that thread need never have called it. `a_program_can_exit_during_another_threads_first_write` lost 20 of 24 programs on `968c2e3c`, and none now.
 
-**A tester, which was a model,** then crashed 10 of 90 programs by an `exit` on another thread during `rankfs_connect`, against none of 30 before, since that call now starts librados. So the library also registers a handler that waits, as soon as librados has been loaded. That left 1 of 90.
+**For other threads' exits** the library also registers a handler that waits, as soon as librados has been loaded. That took the case below from 21 deaths in 24 to 1. It is no whole mend: librados makes more statics as it goes on, and under load a tester, which was a model, still crashed 57 of 300.
+For a while `rankfs_connect` started librados, which [was undone](bug-H1520-a-revoked-monitor-is-trusted.md) for that reason. The cases still hide Ceph's configuration during that call, so that they would stage a first write either way.
 
-**What is left.** A thread other than the main one calls `exit` while a third is loading librados. Its variables also end when only it does, and glibc says nothing else before it runs the handlers. To make every ending thread wait would hold up `pthread_join` for 10 s in an outage, and would still not bar an attempt that begins just after.
+**What is left.** A thread other than the main one calls `exit` while a third is starting librados. Its variables also end when only it does, and glibc says nothing else before it runs the handlers. To make every ending thread wait would hold up `pthread_join` for 10 s in an outage, and would still not bar an attempt that begins just after.
 `but_not_from_a_thread_other_than_the_main_one` is expected to fail.

@@ -1,6 +1,6 @@
 # H1520. A revoked monitor is trusted by all that dial it
 
-State: mended, unless the data pool is silent
+State: open for a program of the C library that has just started, and while the data pool is silent. The rest is mended
 
 **How it showed.** A monitor was stopped, revoked and started again. The holders reported to it, with their busiest paths, and a client took its rank map.
 
@@ -25,9 +25,11 @@ State: mended, unless the data pool is silent
 
 On RADOS, 20 runs of `rankfs fs stat /` took 1.44 to 1.61 s, against 0.66 to 0.79 without. That is three runs each, in turn, of a debug build on a busy machine. So each start costs about 40 ms and one login to Ceph, and 2 s while the data pool is silent.
 
-**The C library** now reads the list by its own connection, as it connects. That had aborted a program which exited meanwhile, and [exit now waits](bug-A108-exit-while-librados-starts.md) for such an attempt. The go-between was not built: it would share the program's memory, and valgrind and sandboxes refuse such clones.
-So on RADOS every program starts librados, and not only one that reads or writes. **`status` and orders** read it by the helper, and wait only 1 s, since they are needed when Ceph is in trouble. Whoever finds no other monitor is now told that this one is revoked, and not that none answers.
+**`status` and orders** now read it too, by the helper. They wait only 1 s, since they are needed when Ceph is in trouble. Whoever finds no other monitor is told that this one is revoked, and not that none answers.
 
-**What is left.** If the list cannot be read in that time, the client goes on as before, since names must be served while the data pool is out. A revoked monitor and a silent pool look just like a good monitor and a silent pool, so one of the two promises must give way. So still take that address off the list of monitors.
+**Tried again in the C library, and taken out.** `rankfs_connect` read the list by its own connection, once [exit waited](bug-A108-exit-while-librados-starts.md) for such an attempt, and the case passed. But every program then started librados as it connected.
+A tester, which was a model, had another thread call `exit` in that moment: 57 of 300 programs crashed on a loaded machine, against none of 300 before. `94cc8a2f` removes it. The go-between was not built, since it would share the program's memory.
 
-**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` failed before. The case of a mount that leaves such a monitor now deletes the pool's list first, or it could not be staged. `the_c_library_is_not_guided_by_a_revoked_monitor` and `neither_status_nor_an_order_believes_a_revoked_monitor` fail on `968c2e3c`. `a_command_does_without_that_monitor_while_the_data_pool_is_out` is expected to fail.
+**What is left.** The C library does not read the list. If it cannot be read in that time, the client goes on as before, since names must be served while the data pool is out. A revoked monitor and a silent pool look just like a good monitor and a silent pool, so one of the two promises must give way. So still take that address off the list of monitors.
+
+**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` failed before. The case of a mount that leaves such a monitor now deletes the pool's list first, or it could not be staged. `neither_status_nor_an_order_believes_a_revoked_monitor` fails on `968c2e3c`. `the_c_library_is_not_guided_by_a_revoked_monitor` and `a_command_does_without_that_monitor_while_the_data_pool_is_out` are expected to fail.
