@@ -14,8 +14,8 @@ One late answer can spoil the first check, but then all older ones are dropped, 
 **A wrong first try** passed the case, and was caught by random changes and calls beside a local disk. It began with a notice, as `-o noacl` did, and then needed one check. But that notice also drops the waiting caller's answer. So where the helper could not get, 36 of 1,259 calls were judged by the old rights, against none before.
 And the helper waited for its list like any caller, which held 3 of 1,324 calls up for a second. Now none of 5,946 was wrong, and the longest took 0.31 s.
 
-**Cost.** One errand of the helper's for each change of a directory's rights that this node meets within a second of its last look. No other call makes another trip.
+**Cost.** One errand of the helper's for each change of a directory's rights that this node meets within a second of its last look. No other call makes another trip. In a later run with a change every few milliseconds, 4 of 5,462 calls took 1.0 to 1.3 s, against none of 10,262 on `968c2e3c`. That was not traced.
 
-**What is left.** The helper needs a path from the mount's top or from a bind. If the directory is covered or has been detached, or the helper takes over 2 s, the walk is made twice as before. So it is if the mount lacks `CAP_DAC_OVERRIDE`. Under a cover the case was refused 4 times in 350, against 14 in 371 on `968c2e3c`. `so_does_a_busy_ones` is expected to fail.
+**What is left.** The helper needs a path from the mount's top or from a bind. If the directory is covered or has been detached, or the helper takes over 2 s, the walk is made twice as before. So it is if the mount lacks `CAP_DAC_OVERRIDE`. Under a cover the case was refused 4 times in 350, against 14 in 371 on `968c2e3c`. `access` can say yes by the old rights there, too. `so_does_a_busy_ones` is expected to fail.
 
 **Test.** `a_busy_directory_that_another_node_opens_refuses_nobody` was refused 6 times in 389 on `968c2e3c`. `a_quiet_directorys_new_mode_counts_where_the_helper_cannot_get` fails with the first try.
