@@ -1,10 +1,10 @@
 # 601. An attack on mends that nobody else had tried
 
-A model that had written none of them ran scripts against them on real processes, with debug builds on three cores of a crowded machine. The scripts ran for about 29 minutes by the clock, often two to four at once. Over half of that went to changes of rights, which also tried that model's own mends of C2521 and C2760.
+A model that had written none of them ran scripts against them on real processes, with debug builds on three cores of a crowded machine. The scripts ran for about 32 minutes by the clock, often two to four at once, and 5 of those on the older build. Over half of that went to changes of rights, which also tried that model's own mends of C2521 and C2760.
 
 | Mend | What was done | Outcome |
 |---|---|---|
-| C2520 | One node changed a directory's mode, owner and list at random. On another, beside five busy processes, four ordinary users made one of 15 calls at once, and the same on ext4 | On `968c2e3c` no walk got through, but 5 of 10,262 other calls went by old rights. Now none of about 25,000 did, by default, with `-o noacl` and through `mount --replace`. Under a cover some still do |
+| C2520 | One node changed a directory's mode, owner and list at random. On another, beside five busy processes, four ordinary users made one of 15 calls at once, and the same on ext4 | On `968c2e3c` no walk got through, but 5 of 10,262 other calls went by old rights. Now none of 22,536 did, by default, with `-o noacl` and through `mount --replace`. Under a cover some still do |
 | The same for files and pipes | Six calls | [C2760](bug-C2760-an-old-mode-judges-a-file-with-no-look-up.md). None of 11,247 since its mend |
 | The hidden group | The same with `-o hide_groups`, and pauses in which it can be hidden | None of 377 differed. The script did not check that it had been hidden |
 | C2683 | 51 new mounts, whose first walks met a paused rank, were remounted | None was refused |
