@@ -70,3 +70,5 @@ These runs also show that G2600 is commoner than its entry had said: 14 of 24.
 G630's case passed, and so did the simulator's tests. The three new tests failed without the mend.
 Another model attacked it. With a link that is full only towards the holder, the longest call took 14.1 s against 14.2 before. With a queue of 20,000 it took 36.8 against 37.4, and in a run of 150 s, in which the pauses can fade, 12.4 against 12.5.
 [At full size](593-the-last-run-at-full-size.md) no link collapsed.
+
+On 32 quiet cores, in turn with `bec01b4e`, `kestrel` with the mend made 61,900 and 77,200 calls a second, against 71,700 and 84,800. **That is 0.9 times, where the aim was 1.5.** A profile of each build without the pauses showed no function that explains the rest, and a little more idle time.
