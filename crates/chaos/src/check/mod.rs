@@ -1,5 +1,5 @@
 //! Judges a history. It knows only what clients know, and what was done to the cluster.
-//! docs/promises.md has the reasoning.
+//! docs/checks.md has the reasoning.
 
 mod answers;
 mod calls;

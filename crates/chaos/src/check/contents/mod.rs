@@ -1,4 +1,4 @@
-//! Judges what jobs read from files against what jobs wrote. docs/promises.md has the rules.
+//! Judges what jobs read from files against what jobs wrote. docs/checks.md has the rules.
 //!
 //! Close-to-open consistency gives writes no single order. So each read is checked by itself: it must show every
 //! write that it is *owed*, unless another write may have come later.

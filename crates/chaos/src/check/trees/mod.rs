@@ -1,4 +1,4 @@
-//! Judges what jobs saw of trees, before and after they were sealed. docs/promises.md has the rules.
+//! Judges what jobs saw of trees, before and after they were sealed. docs/checks.md has the rules.
 
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,4 @@
-//! Holds every byte that was read, and every error, to the promises. docs/promises.md has the rules.
+//! Holds every byte that was read, and every error, to the promises. docs/checks.md has the rules.
 //!
 //! The reference for a file is the list of its [`Change`]s. A read must show, at each position, one that nothing
 //! *owed* to that read has replaced. That leaves one answer wherever no calls raced, and always for a private file.
