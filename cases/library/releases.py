@@ -12,7 +12,9 @@ from pathlib import Path
 from library.commands import must
 from library.rig import fails
 
-FIXTURES = sorted((Path(__file__).resolve().parents[2] / "fixtures").glob("*.tar.xz"))
+ALL_FIXTURES = sorted((Path(__file__).resolve().parents[2] / "fixtures").glob("*.tar.xz"))
+# Those that this build can mount at once. A numbered release's store needs `upgrade finish` first.
+FIXTURES = [archive for archive in ALL_FIXTURES if "." not in archive.name.removesuffix(".tar.xz")]
 # Its length and its start.
 LOCKED_RANGE = (10, 100)
 SHAPE = ["--ranks", 4, "--standbys", 2]

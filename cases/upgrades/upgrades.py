@@ -10,7 +10,7 @@ from pathlib import Path
 
 from library.commands import must
 from library.releases import (
-    FIXTURES,
+    ALL_FIXTURES,
     SHAPE,
     absent_sessions,
     broken_promises,
@@ -128,7 +128,7 @@ def add_cases(archive):
         return not wrong, "; ".join(wrong) or "all was read back"
 
 
-for fixture in FIXTURES:
+for fixture in ALL_FIXTURES:
     add_cases(fixture)
 
 
