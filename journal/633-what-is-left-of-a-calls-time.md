@@ -2,7 +2,28 @@
 
 **Problem.** Single calls took 0.36 to 0.56 of `bec01b4e`'s time where a quarter was wanted, `cp -al` and `rm -r` 0.6 to 0.7 for a third, `micromamba create` 15 times a disk's for 5, and streams reached 0.2 to 0.5 of tmpfs's rate for 0.6. Two figures also looked like regressions.
 
-**All those targets are still missed.** No new mechanism was allowed, and the profiles showed nothing large that needs none. Everything here ran on three cores of a machine whose load was 100 to 1,200, so it goes by processor time and counts. [The benchmarks](../docs/benchmarks.md#single-calls) have the times from a quiet one.
+**All those targets are still missed, but for a stream that is only written.** No new mechanism was allowed, and the profiles showed nothing large that needs none. Everything but the first table ran on three cores of a machine whose load was 100 to 1,200, so it goes by processor time and counts.
+
+## On a quiet machine
+Release builds of `bec01b4e` and of `951e1ae5` with the changes below, in turn, two runs each. Five measurements ran side by side, each on six or eight cores of its own. The tools were `examples/small-changes/measure` and `scripts/time-contents`.
+
+| | Now | `bec01b4e` | Ratio of means | Goal |
+|---|---|---|---|---|
+| Make, µs, of 5,000 | 723, 735 | 1,384, 1,084 | 0.59 | 0.25 |
+| `chmod` | 341, 235 | 823, 665 | 0.39 | 0.25 |
+| Rename | 453, 487 | 1,602, 1,405 | 0.31 | 0.25 |
+| Unlink | 309, 401 | 782, 747 | 0.46 | 0.25 |
+| Make, at a round trip of 0.2 ms | 2,619, 2,016 | 2,334, 1,974 | **1.08** | |
+| Make, 64 jobs | 18,570, 14,615 | 17,308, 13,338 | **1.08** | |
+| The same through the library | 9,231, 10,655 | 7,550, 5,931 | **1.48** | |
+| `cp -al` of three copies, s | 7.5, 7.4 | 10.6, 8.8 | 0.77 | 0.33 |
+| `rm -r` | 4.4, 5.1 | 8.7, 9.3 | 0.53 | 0.33 |
+| Write a stream, GB/s | 1.35, 1.16 | 1.36, 1.27 | 0.74 of tmpfs | 0.6 |
+| With `O_RDWR` | 0.42, 0.44 | 0.38, 0.46 | 0.25 of tmpfs | 0.6 |
+| Read it | 1.80, 2.05 | 1.14, 1.33 | 0.53 of tmpfs | 0.6 |
+| With `O_RDWR` | 1.72, 1.69 | 0.67, 0.73 | 0.47 of tmpfs | 0.6 |
+| 64 readers | 3.18, 2.88 | 4.04, 3.43 | **0.81** | |
+| With `O_RDWR` | 1.96, 1.77 | 1.43, 1.47 | 1.29 | |
 
 ## The two suspected regressions
 The earlier figures for streams had set a development build against a release. These are release builds in turn, two runs each, and the mount's processor time.
@@ -14,7 +35,8 @@ The earlier figures for streams had set a development build against a release. T
 | 64 readers of 16 MiB each, with `O_RDONLY`: seconds | 2.21, 2.10 | 2.17, 2.26 |
 | With `O_RDWR` | 3.62, 3.19 | 3.25, 3.60 |
 
-So neither costs more processor time than it did.
+So neither costs more processor time than it did, and from this I took both for noise. **That was half wrong.** On the quiet machine the readers with `O_RDWR` are faster than they were, but 64 jobs make files 8% more slowly again, and 48% through the library. 64 readers with `O_RDONLY` are a fifth slower too.
+Those figures came too late to follow. For the makes, the first suspects are the spinners, since those jobs and their servers have three cores each.
 
 ## What was changed
 Development builds in turn, three runs each. The later one has both changes, and the mend of [C2841](bug-C2841-dot-dot-is-old-after-a-look-up.md). Only `tar` keeps a directory open.
