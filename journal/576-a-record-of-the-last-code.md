@@ -3,7 +3,7 @@
 A tester (a model) that wrote none of the code recorded 2,691,631 calls through 3,686 faults in 38 runs, and judged them against [the promises](../docs/promises.md). 1,882 faults were on the local store, and 1,804 on RADOS.
 Most runs were on `968c2e3c`. After the last mends it was repeated on `94cc8a2f`, with 290,923 of those calls and 405 of the faults.
 
-- **The record shows no lost data, and one wrong answer,** which is [B2701](#a-killed-write-lands-after-its-lock-has-gone). It was found in the last runs, and `bec01b4e` has it too. A mend that is later than `94cc8a2f` has not been through this check.
+- **The record shows no lost data, and one wrong answer,** which is [B2701](#a-killed-write-lands-after-its-lock-has-gone). It was found in the last runs, and [is open](bug-B2701-a-killed-write-lands-after-its-lock.md). `bec01b4e` has it too.
 - **It also found** [G2700](bug-G2700-a-refused-replacement-is-refused-for-good.md), which is mended: a mount could become impossible to replace.
 - **One promise was too wide.** `status` said healthy while jobs waited on a node that was itself paused or cut off. That node cannot report, and a dead node for which nobody waits is no warning, by design. The promise and the guide now say so.
 - Bugs that were already open break the corners of several promises. The record did not meet them, and their cases were not run again here.
