@@ -1,38 +1,38 @@
 # 584. New seeds on the last code
 
-**The goal was 100,000 new seeds on the last code. It was missed:** 25 ran on the last commit of code, `94cc8a2f`, and 57,725 in all on the five builds from `968c2e3c` to that.
+**The goal was 100,000 new seeds on the last code. It was missed:** 8,900 ran on the last commit of code, `94cc8a2f`, and 66,600 in all on the five builds from `968c2e3c` to that.
 A seed takes 0.15 to 1.5 s of a core, 0.47 on average, so 100,000 need 13 core-hours. They had two hours of what a machine at a load of 100 to 200 could spare.
 
 One failed, and that was [I2684](bug-I2684-a-seed-with-a-spoilt-opening.md) again, a mistake of the judge's. It passes with the mend.
 
 | Workload | `968c2e3c` | The same, with I2684 mended | `99673e66` | `03e97fb6` | `94cc8a2f` |
 |---|--:|--:|--:|--:|--:|
-| `mixed` | 975 | 950 | 50 | 775 | 0 |
-| `sharing` | 975 | 950 | 50 | 800 | 0 |
-| `outages` | 975 | 950 | 50 | 750 | 0 |
-| `store-limits` | 975 | 950 | 50 | 775 | 0 |
-| `zombies` | 950 | 975 | 50 | 775 | 0 |
-| `leases` | 950 | 975 | 50 | 775 | 0 |
-| `large` | 950 | 975 | 50 | 750 | 0 |
-| `contents` | 950 | 975 | 50 | 975 | 0 |
-| `hostile` | 950 | 975 | 50 | 775 | 0 |
-| `little-memory` | 950 | 975 | 50 | 775 | 0 |
-| `sealing` | 950 | 950 | 50 | 800 | 0 |
-| `witnesses` | 950 | 950 | 50 | 800 | 0 |
-| `snapshots` | 950 | 950 | 50 | 750 | 0 |
-| `intents` | 950 | 950 | 25 | 825 | 0 |
-| `acls` | 950 | 950 | 25 | 800 | 25 |
-| `order` | 925 | 975 | 25 | 775 | 0 |
-| `appeals` | 925 | 975 | 25 | 775 | 0 |
-| `racks` | 900 | 950 | 50 | 775 | 0 |
-| `readers` | 925 | 950 | 50 | 800 | 0 |
-| `quotas` | 925 | 900 | 50 | 775 | 0 |
-| `logs` | 925 | 950 | 50 | 975 | 0 |
-| **All** | **19,875** | **20,100** | **950** | **16,775** | **25** |
+| `mixed` | 975 | 950 | 50 | 775 | 425 |
+| `sharing` | 975 | 950 | 50 | 800 | 425 |
+| `outages` | 975 | 950 | 50 | 750 | 425 |
+| `store-limits` | 975 | 950 | 50 | 775 | 425 |
+| `zombies` | 950 | 975 | 50 | 775 | 425 |
+| `leases` | 950 | 975 | 50 | 775 | 425 |
+| `large` | 950 | 975 | 50 | 750 | 425 |
+| `contents` | 950 | 975 | 50 | 975 | 425 |
+| `hostile` | 950 | 975 | 50 | 775 | 425 |
+| `little-memory` | 950 | 975 | 50 | 775 | 425 |
+| `sealing` | 950 | 950 | 50 | 800 | 425 |
+| `witnesses` | 950 | 950 | 50 | 800 | 425 |
+| `snapshots` | 950 | 950 | 50 | 750 | 425 |
+| `intents` | 950 | 950 | 25 | 825 | 400 |
+| `acls` | 950 | 950 | 25 | 800 | 425 |
+| `order` | 925 | 975 | 25 | 775 | 425 |
+| `appeals` | 925 | 975 | 25 | 775 | 425 |
+| `racks` | 900 | 950 | 50 | 775 | 425 |
+| `readers` | 925 | 950 | 50 | 800 | 425 |
+| `quotas` | 925 | 900 | 50 | 775 | 425 |
+| `logs` | 925 | 950 | 50 | 975 | 425 |
+| **All** | **19,875** | **20,100** | **950** | **16,775** | **8,900** |
 | Failed | 1 | 0 | 0 | 0 | 0 |
 
 Each workload ran seeds from 800,000 and from 900,000 up, and `contents` and `logs` also 200 from 1,000,000. No seed of a workload is counted twice. Batches of 25 that were cut short are not counted.
-Those that passed made 42,404,052 calls, through 212,924 takeovers and 14,581 evictions.
+Those that passed made 48,838,562 calls, through 244,812 takeovers and 16,727 evictions.
 
 ## Trying to make them quicker
 A build with `opt-level = 3`, thin LTO and the processor's own instructions took 2.86 s for ten seeds, and the tests' build 2.82. The profile is flat. Its largest single part, 15%, is status being written and read as JSON.

@@ -57,3 +57,10 @@ On busy cores, writes of 20 ms are lost in the noise: the usual measure gave 20.
 | The stall with 200 clients, 4,000 a second and writes of 40 ms, s | | 1.34 to 1.64 in six faults |
 
 A step was [9.8 writes](525-nobody-waits-for-anothers-link.md) before [G2682](bug-G2682-a-count-lags-after-its-commit.md) was mended, on a quiet machine. So that mend costs between one and two, unless the load does.
+
+## Other checks of scale
+| On six cores of a busy machine | Result |
+|---|---|
+| A purge of 100,000 files, and an import of 5,000, after a client has died | Each ended in 50 s, before the second death |
+| A node's locks while an unrelated rank is dead | No wait over 2 s, twice |
+| A listing while 4,000 clients create in its directory. The goal is 25,000 names a second | **21,900.** In two more tries the load had made too few names to judge by |
