@@ -48,10 +48,12 @@ That took 30 minutes: 22 with `968c2e3c` as the new release, and 8 with `dba2c26
 | `needrestart` | [G2803](bug-G2803-needrestart-restarts-the-daemons.md) |
 
 ## Replacing mounts
+That took 30 minutes too: 19 with `968c2e3c`, and 11 with `94cc8a2f`, which mostly repeated those trials, some beside dying daemons.
+
 | Tried | Result |
 |---|---|
-| About 300 replacements under the jobs, to and fro between 0.2.0 and 0.3.0. The new process, the command, the keeper or the helper was killed, any of the processes was stopped, or three ran at once | No call failed |
-| 63 with the old process, the new one or both killed or terminated at a random moment | The mount went on or ended. All that was synced was there, in order |
+| Over 500 replacements under the jobs, to and fro between 0.2.0 and 0.3.0. The new process, the command, the keeper or the helper was killed, any of the processes was stopped, or three ran at once | No call failed |
+| 125 with the old process, the new one or both killed or terminated at a random moment | The mount went on or ended. All that was synced was there, in order |
 | Files, a mapping and a directory that another node had removed; an open snapshot; `O_PATH`; a FIFO and a socket; four waiters for a lock on two nodes; a stopped job with dirty pages; an overlay; a bound file; Apptainer; a transfer by Samba | All went on, also through a handover, and the waiters kept their order |
 | The program, the working directory, the output or `TMPDIR` on the mount itself; other namespaces; tight limits; a moved mount point; only a bind left; a racing `umount`; a service with `--foreground` | Done, or refused with the cause |
 | 540,000 known inodes and 10,000 open files | Refused twice at the default of 2 s. With `--within 20` it held calls up for 3.4 and 3.5 s, on these starved cores. The job's exit then met [B2800](bug-B2800-unlocks-beside-thousands-of-files.md) |
@@ -60,7 +62,9 @@ Two small things stay. `systemctl reload` of a mount of 0.1.0 logs that it canno
 
 ## Installed outside the checkout
 The `.deb` had a debug build of `e72b2141`'s code, and `cargo install --git --debug` built `31b84582` without optimisation. In the containers, each ran the README's demonstration, and opened the stores of all four releases, with every file's digest right and a clean `check`.
-The package's program and its copy of the example pipeline, on three samples, gave the disk's 120 variants while the two mounts were replaced 116 times. Cargo calls the package 0.1.0, though the program says 0.3.0.
+The package's program and its copy of the example pipeline, on three samples, gave the disk's 120 variants while the two mounts were replaced 116 times. The unoptimised program was too slow for the pipeline: two tries were ended after ten and four minutes, the second while it was still copying the software in. A package of `94cc8a2f` passed the demonstration and the stores again.
+
+Cargo calls the package 0.1.0, though the program says 0.3.0.
 
 ## Samba and Apptainer
 | | Worked | Not tried |
