@@ -189,6 +189,10 @@ def a_jobs_own_open_directory_costs_about_a_look_a_trip(cluster, a, b):
 
     def stat(_):
         if not opened:
+            # The runner leaves three for each case beside this one, and a job with over 64 costs more (H34).
+            for inherited in range(3, 1024):
+                if not os.path.isdir(inherited):
+                    fails(os.close, inherited)
             opened.append(os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NONBLOCK))
         os.stat(folder / "file")
 
