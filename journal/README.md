@@ -120,6 +120,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 526 [The writes of a takeover](526-the-writes-of-a-takeover.md)
 - 527 [A shorter replay, and a journal that is still slow to fill](527-a-shorter-replay.md)
 - 529 [The waits that break "other ranks keep serving"](529-waits-that-break-other-ranks-keep-serving.md)
+- 585 [Storms, replays and writes in a row: the last tuning](585-storms-replays-and-writes-in-a-row.md)
 
 ## Caches and leases
 - 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
@@ -213,6 +214,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 565 [Pages of attributes ahead of a scan](565-pages-of-attributes-ahead-of-a-scan.md)
 - 500 [Pollers in an idle cgroup](500-pollers-in-an-idle-cgroup.md)
 - 501 [Where the pipeline's time goes now](501-where-the-pipelines-time-goes-now.md)
+- 624 [Tuning a trip, and what no tuning reaches](624-tuning-a-trip.md)
+- 633 [What is left of a call's time](633-what-is-left-of-a-calls-time.md)
+- 641 [A crate for the kernel's cache](641-a-crate-for-the-kernels-cache.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -241,6 +245,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 361 [A holder restarts a journal that has lost its last segment](361-restarting-a-journal.md)
 - 556 [Backups with contents](556-backups-with-contents.md)
 - 557 [What has changed between two snapshots](557-what-has-changed.md)
+- 609 [Where a backup's time goes](609-where-a-backups-time-goes.md)
 
 ## Access and sharing a site
 - 27 [Attacking a credential](27-attacking-a-credential.md)
@@ -279,6 +284,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 549 [A second look at rolling upgrades](549-a-second-look-at-rolling-upgrades.md)
 - 540 [One level for the cluster](540-one-level-for-the-cluster.md)
 - 541 [An upgrade between two real builds](541-an-upgrade-between-two-builds.md)
+- 616 [A newcomer deploys, upgrades and restores from the documents](616-a-newcomers-trial.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -311,6 +317,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 534 [A machine that has lost its cores, and machines with several servers](534-stolen-cores-and-shared-hosts.md)
 - 535 [A quarter of the size, before and after](535-a-quarter-of-the-size.md)
 - 537 [Why a holder's memory went on growing](537-why-a-holders-memory-grows.md)
+- 592 [Clients pause only while the holder loses packets](592-pausing-only-for-lost-packets.md)
+- 593 [The last run at full size](593-the-last-run-at-full-size.md)
+- 625 [The last code against `bec01b4e` and `a428e2f`](625-the-last-code-against-the-earlier-ones.md)
+- 626 [Benchmark runs up to `968c2e3c`](626-benchmark-runs-up-to-968c2e3c.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -372,6 +382,15 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 502 [An attack on hidden groups](502-attack-on-hidden-groups.md)
 - 519 [An attack on looks, walks and turns](519-attacking-looks-walks-and-turns.md)
 - 542 [Attacking the replacement of mounts](542-attacking-the-replacement-of-mounts.md)
+- 576 [A record of the last code under faults](576-a-record-of-the-last-code.md)
+- 584 [New seeds on the last code](584-new-seeds-on-the-last-code.md)
+- 586 [An attack on the replay, the fences' watch, stolen cores, link counts and scans](586-attacking-the-replay-the-fences-and-scans.md)
+- 600 [Each open loss, hole and wrong answer, and why it stays](600-what-stays-open-and-why.md)
+- 601 [An attack on mends that nobody else had tried](601-an-attack-on-unread-mends.md)
+- 608 [A second attack on backups](608-a-second-attack-on-backups.md)
+- 627 [An attack on the one read for an open directory](627-attack-on-one-read-for-an-open-directory.md)
+- 632 [An hour against logs and killed jobs](632-an-hour-against-logs-and-killed-jobs.md)
+- 640 [Folders for the cases, and a shorter CI](640-folders-for-the-cases-and-a-shorter-ci.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -450,7 +469,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A105 | [The refused removal of a scratch file lets a later one destroy an original](bug-A105-scratch-file-uses-up-the-guard.md) | mended |
 | A106 | [On RADOS, an exit handler waits for ever for an upload that `exit` has ended](bug-A106-exit-handler-waits-for-an-ended-upload.md) | mended |
 | A107 | [On a full store, a buffered overwrite is given up with EIO](bug-A107-full-store-fails-an-overwrite-with-eio.md) | mended |
-| A108 | [On RADOS, a program crashes if it exits just after its first large write](bug-A108-exit-while-librados-starts.md) | mended |
+| A108 | [On RADOS, a program crashes if it exits just after its first large write](bug-A108-exit-while-librados-starts.md) | mended, unless a thread other than the main one exits |
 | A109 | [An exit handler can run a stranger's program](bug-A109-exit-handler-runs-a-strangers-program.md) | mended |
 | A110 | [The library loses its way if it was given relative paths](bug-A110-relative-paths-fail-the-library.md) | mended |
 | A111 | [The exit helper outlives its program](bug-A111-exit-helper-outlives-its-program.md) | mended |
@@ -547,7 +566,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2370 | [`F_GETLK` blames a stranger](bug-A2370-getlk-blames-a-stranger.md) | mended |
 | A2371 | [`pin` leaves files with two names behind](bug-A2371-pin-leaves-linked-files.md) | mended |
 | A2372 | [Every node's `updatedb` walks the mount](bug-A2372-updatedb-walks-the-mount.md) | mended |
-| A2373 | [A second import undoes users' changes](bug-A2373-a-second-import-undoes-users-changes.md) | mended |
+| A2373 | [A second import undoes users' changes](bug-A2373-a-second-import-undoes-users-changes.md) | mended, but for what a killed run had not noted |
 | A2374 | [`up --store rados` cannot mount with Debian 13's Ceph](bug-A2374-up-fails-on-debian-13s-ceph.md) | mended |
 | A2375 | [Under Slurm 24.11, a node that has been resumed is not drained again](bug-A2375-a-resumed-node-is-not-drained-again.md) | mended |
 | A2462 | [A keeper that is killed while it drops pages never ends](bug-A2462-a-killed-keeper-stays.md) | mended, before any release had it |
@@ -556,6 +575,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2660 | [A backup has no contents](bug-A2660-a-backup-has-no-contents.md) | mended |
 | A2661 | [Faults in the first backups with contents](bug-A2661-faults-in-the-first-backups-with-contents.md) | mended |
 | A2662 | [A repair gives up what a backup has](bug-A2662-a-repair-gives-up-what-a-backup-has.md) | mended |
+| A2780 | [A repair gives up the files that a backup had left out](bug-A2780-a-repair-gives-up-what-was-left-out.md) | mended |
+| A2781 | [A repair gives up a snapshot's contents, which a backup has](bug-A2781-a-repair-gives-up-a-snapshots-contents.md) | mended |
+| A2782 | [A repair ignores every pack of an incomplete backup](bug-A2782-a-repair-ignores-an-incomplete-backups-packs.md) | mended |
+| A2783 | [Two restores onto empty pools give the same names](bug-A2783-two-restores-give-the-same-names.md) | mended |
+| A2785 | [Two backups ask for the same snapshot](bug-A2785-two-backups-ask-for-one-snapshot.md) | mended |
+| A2786 | [A lower `--keep` trusts a damaged folder](bug-A2786-a-lower-keep-trusts-a-damaged-folder.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -572,7 +597,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B10 | [Contents change under the same size, mtime and ctime](bug-B10-contents-change-and-times-do-not.md) | mended |
 | B11 | [Appends are torn and misread if `fcntl` has set `O_APPEND`](bug-B11-append-set-by-fcntl.md) | mended |
 | B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | partly mended |
-| B13 | [Once a mount has been moved, its reads have wrong lengths](bug-B13-a-moved-mount-reads-wrong-lengths.md) | mended |
+| B13 | [Once a mount has been moved, its reads have wrong lengths](bug-B13-a-moved-mount-reads-wrong-lengths.md) | mended, but for a file that is only mapped, on a detached mount |
 | B14 | [An evicted job reads old bytes under the lock that it lost](bug-B14-evicted-job-reads-old-bytes-under-its-lock.md) | mended |
 | B15 | [An asynchronous read misses its own mount's append](bug-B15-an-asynchronous-read-misses-an-append.md) | mended |
 | B16 | [A write with `RWF_NOAPPEND` lands at the end](bug-B16-noappend-lands-at-the-end.md) | mended |
@@ -694,12 +719,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2401 | [A takeover drops a lone writer's pages](bug-B2401-a-takeover-drops-a-lone-writers-pages.md) | mended |
 | B2402 | [`syncfs` does not wait for the pages that it has passed](bug-B2402-syncfs-does-not-wait-for-passed-pages.md) | mended |
 | B2423 | [A silent node that has run thousands of programs holds up a writer of one that has ended](bug-B2423-a-rank-forgets-which-locks-are-idle.md) | mended |
-| B2424 | [A script becomes half a program as it is started](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md) | mended, but for a second reader's pages |
+| B2424 | [A script becomes half a program as it is started](bug-B2424-a-script-becomes-half-a-program-as-it-starts.md) | mended |
 | B2443 | [Thousands of files that are open for reading and writing stall a mount](bug-B2443-many-open-files-stall-a-mount.md) | mended |
 | B2540 | [Reading back the end of a growing file sleeps for 6.6 ms](bug-B2540-reading-back-a-growing-file-sleeps.md) | mended |
 | B2541 | [Behind a slow link, `cat` of a busy log does not end](bug-B2541-cat-of-a-busy-log-never-ends.md) | mended |
 | B2560 | [Each line of a job's log waits for its rank](bug-B2560-each-line-of-a-log-waits-for-its-rank.md) | mended |
 | B2561 | [A cold stream is read at a third of tmpfs's rate, and at a sixth with `O_RDWR`](bug-B2561-a-cold-stream-is-slow.md) | mended |
+| B2701 | [A killed job's write to a mapped page lands after its lock has gone](bug-B2701-a-killed-write-lands-after-its-lock.md) | open |
+| B2800 | [A job that ends with many locks and thousands of files stalls its mount](bug-B2800-unlocks-beside-thousands-of-files.md) | partly mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -862,16 +889,20 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2440 | [A mount can be exported, and its handles go stale](bug-C2440-a-mount-can-be-exported.md) | mended |
 | C2441 | [Under Yama's strictest setting, `rm ../result` removes the wrong file](bug-C2441-under-yama-dot-dot-leads-to-the-old-parent.md) | mended |
 | C2442 | [`..` is old if tracing is forbidden after the mount has started](bug-C2442-tracing-is-forbidden-after-the-start.md) | mended |
-| C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | open |
+| C2342 | [On RADOS, a first write from within `exit`'s flush of stdio never ends](bug-C2342-a-first-write-from-exits-flush-hangs.md) | mended |
 | C2445 | [A loop device cannot read from a mount in a private PID namespace](bug-C2445-a-loop-device-fails-in-a-pod.md) | mended |
 | C2446 | [`..` is old if the mount cannot start its helper](bug-C2446-dot-dot-is-old-without-a-helper.md) | mended |
-| C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | open |
+| C2542 | [A job's open directory slows each of its requests](bug-C2542-an-open-directory-slows-each-request.md) | mended |
 | C2562 | [Each lock of a stride waits for the journal](bug-C2562-each-piece-of-a-stride-waits-for-the-journal.md) | mended |
 | C2564 | [A log's buffered lines undo a time that another node has set since](bug-C2564-buffered-lines-undo-a-later-time.md) | mended |
 | C2520 | [A busy directory's old mode lets a walk through](bug-C2520-an-old-mode-lets-a-walk-through.md) | mended |
-| C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | open |
-| C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | open |
+| C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | mended, unless the helper cannot reach the directory |
+| C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | mended. It is the price of `-o hide_groups` |
 | C2683 | [A remount says "busy" though no file is open](bug-C2683-a-remount-is-busy.md) | mended |
+| C2760 | [An old mode judges a busy file that is reached with no look-up](bug-C2760-an-old-mode-judges-a-file-with-no-look-up.md) | mended |
+| C2840 | [A silent node that follows its own log holds a rerun up for two seconds](bug-C2840-a-followed-log-costs-two-seconds.md) | mended |
+| C2841 | [`..` leads to the old parent for a second after a call that ends with a look-up](bug-C2841-dot-dot-is-old-after-a-look-up.md) | mended |
+| C2842 | [A listing undoes a time of access that another node sets just after it](bug-C2842-a-listing-undoes-a-later-time.md) | open |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -1028,6 +1059,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E2158 | [The health check resumes a node without its second `noauto` mount](bug-E2158-a-node-resumes-without-its-second-mount.md) | mended |
 | E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | mended |
 | E2500 | [A deposed holder takes a deleted pack for damaged](bug-E2500-a-deposed-holder-takes-a-deleted-pack-for-damaged.md) | mended |
+| E2784 | [The warning of an old backup can fall silent](bug-E2784-the-last-backup-is-forgotten.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -1089,6 +1121,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F2154 | [Lost or damaged deposits outlast a restore](bug-F2154-damaged-deposits-outlast-a-restore.md) | mended |
 | F2159 | [A copy of a backup's folder passes for the original, if it has its path and number](bug-F2159-a-copy-passes-for-its-backup-folder.md) | mended |
 | F2161 | [A repair that remakes a sealed tree's top leaves parts of the tree unreadable](bug-F2161-a-repair-leaves-a-sealed-tree-with-two-seals.md) | mended |
+| F2787 | [A restore cannot keep a store that a repair has passed](bug-F2787-a-restore-cannot-keep-a-repaired-store.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -1187,8 +1220,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2600 | [A link that fills at a stroke can cost a healthy holder its rank](bug-G2600-a-link-that-fills-at-a-stroke.md) | open |
 | G2601 | [A holder's stall looked like a full link](bug-G2601-a-stall-looked-like-a-full-link.md) | mended |
 | G2640 | [Any upgrade of a mount ends its node's jobs](bug-G2640-a-mounts-upgrade-ends-its-jobs.md) | mended |
-| G2602 | [On saturated cores, pauses make the longest calls longer](bug-G2602-pauses-on-saturated-cores.md) | open |
+| G2602 | [On saturated cores, pauses make the longest calls longer](bug-G2602-pauses-on-saturated-cores.md) | mended |
 | G2682 | [A popular file's count lags after its rank has committed a link](bug-G2682-a-count-lags-after-its-commit.md) | mended |
+| G2700 | [A mount whose replacement was once refused can never be replaced](bug-G2700-a-refused-replacement-is-refused-for-good.md) | mended |
+| G2720 | [Stolen cores that had not been measured counted as none](bug-G2720-unmeasured-stolen-cores-count-as-none.md) | mended |
+| G2740 | [At full size, a holder's link overflows for seconds at a time](bug-G2740-links-overflow-at-full-size.md) | open |
+| G2801 | [`upgrade prepare` waits for the very monitor that is to be restarted](bug-G2801-prepare-waits-for-its-own-monitor.md) | mended |
+| G2803 | [Installing the package restarts the daemons, where `needrestart` is automatic](bug-G2803-needrestart-restarts-the-daemons.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -1253,7 +1291,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
-| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | open for a program of the C library that has just started |
+| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | open for a program of the C library that has just started, and while the data pool is silent. The rest is mended |
 | H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
 | H1702 | [A bound file with other links becomes writable after a rename](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md) | mended |
 | H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
@@ -1262,6 +1300,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H2205 | [A hostile client can make one of a rank's turns too long](bug-H2205-a-hostile-replay-overruns-a-turn.md) | mended in the simulator's check |
 | H2322 | [A program under `.snap` runs only if its caller may read it](bug-H2322-a-program-under-snap-needs-to-be-readable.md) | mended |
 | H2300 | [A removed list still lets its user in](bug-H2300-a-removed-list-still-lets-its-user-in.md) | mended |
+| H2802 | [`seal` and `fs` fail in the administrator's own folder](bug-H2802-seal-asks-for-a-clients-credential.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -1302,4 +1341,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I2207 | [A13's case fails if a reply is not early](bug-I2207-a-case-counts-on-early-replies.md) | mended |
 | I2444 | [The cases that imitate an older kernel run as on a new one](bug-I2444-cases-of-older-kernels-run-as-on-a-new-one.md) | mended |
 | I2680 | [Three cases that failed once each, under load](bug-I2680-three-cases-that-failed-under-load.md) | mended. The first two were mended from reading, and not reproduced |
-| I2684 | [A seed in which a stale error spoils an opening](bug-I2684-a-seed-with-a-spoilt-opening.md) | open |
+| I2684 | [A seed in which a stale error spoils an opening](bug-I2684-a-seed-with-a-spoilt-opening.md) | mended |
