@@ -22,7 +22,7 @@ It took 1,537 s. Linux 6.1's stage took 1,007 of those, and the Rust tests 306.
 |---|---|
 | One guest, two cases at a time | 1,007 s on a quiet machine. At a load of over 100 it had failed to start a cluster |
 | Two such guests | At a load of 100, two cases could not mount in 280 s, and none ended well in seven minutes |
-| **Four guests, one case at a time** | Chosen. The quickest cases take 11 s, and none failed, though it began at that load |
+| **Four guests, one case at a time** | Chosen. All 43 passed in 337 s, though it began at that load |
 
 The Rust tests are 4,687 s of work, or 146 on 32 cores. Two searches for a breach took about 200 s each and began last, so those now begin early.
 
@@ -31,6 +31,11 @@ Faults in the cases are still mostly staged by sleeps and stalled journals. A de
 ## Two tests that were wrong
 - C2542's case counted 81 looks in CI and 11 alone. Its job had inherited over 64 descriptors from the runner, and a job with so many costs a look at each. It now closes them. It then passed 48 runs of 48, and failed 24 of 24 without the mend.
 - Five cases took the first fixture for the oldest, and `0.2.0` sorts first.
+
+A model that wrote neither change found both as strict as before, and the four guests too. It showed that the first case would still fail beside about 84 others, since closing descriptors does not shrink their table. CI runs 21.
+
+## Installed outside the checkout
+Release builds of `a76c8924` came from `cargo install --git` and from the `.deb`, which was unpacked. Each ran the README's demonstration in 3 s, opened all four releases' stores, and ran the example pipeline to the disk's result. [616](616-a-newcomers-trial.md) installed the package under systemd.
 
 ## Three older changes, read by a model that wrote none
 | Change | Verdict |

@@ -1342,3 +1342,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I2444 | [The cases that imitate an older kernel run as on a new one](bug-I2444-cases-of-older-kernels-run-as-on-a-new-one.md) | mended |
 | I2680 | [Three cases that failed once each, under load](bug-I2680-three-cases-that-failed-under-load.md) | mended. The first two were mended from reading, and not reproduced |
 | I2684 | [A seed in which a stale error spoils an opening](bug-I2684-a-seed-with-a-spoilt-opening.md) | mended |
+| I2860 | [`scripts/test-page` stops at a lint of the metrics](bug-I2860-promtool-dislikes-a-counters-label.md) | open |
