@@ -134,9 +134,7 @@ def put_one_back(old, new):
     """A monitor and a server. The server then takes over what the new release has journaled."""
     old.take_over("a"), old.take_over("s0")
     new.refuses("upgrade", "finish", saying="not every daemon is ready")
-    # A backup is not yet recorded, which the old monitor could not read.
     new.back_up()
-    assert not new.json("status")["backups"]
 
     def has_moved_to_it():
         status = old.json("status")
@@ -227,7 +225,6 @@ def a_finished_upgrade_is_undone_by_a_restore(cluster, a, b):
     (old, new), contents, backup = releases(cluster), os.urandom(200_000), cluster.folder / "backup"
     (a / "kept").write_bytes(contents), sync(a / "kept")
     cluster.unmount(), old.must("down"), new.must("up"), new.must("backup", backup)
-    assert not new.json("status")["backups"]
     wait_until(lambda: new.run("upgrade", "finish").returncode == 0, "the upgrade was finished")
     new.must("fs", "mkdir", ":/later"), new.must("backup", cluster.folder / "too new")
     wait_until(lambda: new.json("status")["backups"], "the backup was recorded")

@@ -132,6 +132,20 @@ for fixture in ALL_FIXTURES:
     add_cases(fixture)
 
 
+def raised_while_stopped(cluster):
+    unpack(cluster, next(archive for archive in ALL_FIXTURES if archive.name == "0.2.0.tar.xz"))
+    refused = cluster.run("mon", "--name", "a")
+    assert refused.returncode and "then run `rankfs upgrade finish`" in refused.stderr, refused.stderr
+    assert "start this release's daemons" in must(cluster, "upgrade", "finish")
+    return SHAPE
+
+
+@case("E260")
+@on(raised_while_stopped)
+def a_store_two_levels_old_is_refused_until_it_is_raised_while_stopped(cluster, a, b):
+    return judge_store(cluster, a)
+
+
 @case("E260")
 def status_names_the_build_of_mounts_while_there_are_any(cluster, a, b):
     builds, version = lambda: [it["build"] for it in cluster.status()["mounts"]], cluster.run("--version").stdout

@@ -13,7 +13,6 @@ use rankfs_net::{ClusterConfig, Credential, Driver};
 use rankfs_proto::{
     Instant, Message, Now, Role,
     control::{Action, AdminRequest, AdminResponse, ClusterStatus, Control, GoodBackup},
-    level::Newest,
     machine::{Conn, Effect, Event, Machine},
 };
 use rankfs_store::StoreConfig;
@@ -109,10 +108,7 @@ impl Admin {
         }
     }
 
-    /// Does nothing until an upgrade to this release has been finished.
     pub async fn record_backup(&self, backup: GoodBackup) -> Result<()> {
-        let level = self.wait_for(ANSWER_PATIENCE, |status| Ok(status.level)).await?;
-        let Some(backup) = Newest::at(level, backup) else { return Ok(()) };
         self.act(Action::BackedUp(backup)).await
     }
 

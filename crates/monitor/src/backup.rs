@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rankfs_proto::{
+    Level,
     control::{MAP_OBJECT, RankMap},
     ids::Generation,
     token::ClusterKey,
@@ -11,7 +12,7 @@ use rankfs_store::{Guard, SharedStore, StoreError, create_exactly};
 
 pub use crate::record::Record;
 use crate::{
-    map_store::{FIRST_EPOCH, load},
+    map_store::{FIRST_EPOCH, load, read},
     record::{RankDetails, Unreadable},
     second_copy,
 };
@@ -79,6 +80,22 @@ pub async fn restore_map(
     created.map_err(|error| format!("cannot create the rank map: {error}"))?;
     let copied = second_copy::keep(store, None, &record).await;
     copied.map_err(|error| format!("cannot create `{}`: {error}", second_copy::OBJECT))
+}
+
+/// Puts a stopped cluster at this release's level, by one swap. A daemon of an older release that still runs exits when it
+/// reads that, and a successor fences it as in any takeover.
+pub async fn raise_level(store: &SharedStore) -> Result<(), String> {
+    // As a starting monitor reads it, so that a copy which has gone back is not raised above the later one.
+    let stored = Arc::new(load(store).await?);
+    let earlier = read(store.clone(), None, stored).await?.expect("no record was known");
+    let mut record = Record { version: earlier.version + 1, ..earlier.clone() };
+    let map = Arc::make_mut(&mut record.map);
+    (map.version, map.level) = (map.version + 1, Level::NEWEST);
+    let (epoch, position) = earlier.guard;
+    let swapped = store.swap(MAP_OBJECT, Guard { epoch, position }, record.encode()).await;
+    swapped.map_err(|error| format!("cannot write the rank map: {error}"))?;
+    let copied = second_copy::keep(store, Some(&earlier), &record).await;
+    copied.map_err(|error| format!("cannot write `{}`: {error}", second_copy::OBJECT))
 }
 
 pub fn is_part_of_the_map(object: &str) -> bool {

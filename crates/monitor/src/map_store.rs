@@ -247,7 +247,7 @@ impl MapStore {
 }
 
 /// `known` was stored before this began, so the store must have it or a later one.
-async fn read(
+pub async fn read(
     store: SharedStore,
     known: Option<Arc<Record>>,
     first: Arc<Record>,

@@ -14,7 +14,7 @@ use rankfs_proto::{
         RankSlot, Reached, ServerId, Service, Takeover,
     },
     ids::{Generation, MAX_RANKS},
-    level::{Misfit, Newest},
+    level::Misfit,
     token::ClusterKey,
 };
 use rankfs_store::StoreError;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
-/// The same record, and then its backups. Only level 2 has any, so until then the release before can read the map.
+/// The same record, and then its backups.
 const FORMAT_WITH_BACKUPS: u16 = MAP_FORMAT + 1;
 
 /// Servers read its first three fields too, by [`RankMap::from_object`]. The parameters are for older formats.
@@ -46,7 +46,7 @@ pub struct Record<Map = RankMap, Racks = BTreeMap<ServerId, Rack>> {
     /// Of the holders and followers that have one. They are here so that all monitors offer a holder the same witnesses.
     pub racks: Racks,
     #[serde(skip)]
-    pub backups: Option<Newest<Vec<GoodBackup>>>,
+    pub backups: Vec<GoodBackup>,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.
@@ -119,10 +119,6 @@ impl Record {
         self.notes.resize(total, RankDetails::default());
     }
 
-    pub fn backups(&self) -> &[GoodBackup] {
-        self.backups.as_ref().and_then(|it| it.open(self.map.level)).map_or(&[], Vec::as_slice)
-    }
-
     pub fn holders(&self) -> impl Iterator<Item = &ServerId> {
         self.map.ranks.iter().filter_map(|slot| slot.holder.as_ref())
     }
@@ -187,12 +183,8 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let header = |format: u16| [MAP_MAGIC.as_slice(), &format.to_le_bytes()].concat();
-        let bytes = match &self.backups {
-            None => postcard::to_extend(self, header(MAP_FORMAT)),
-            Some(backups) => postcard::to_extend(&(self, backups), header(FORMAT_WITH_BACKUPS)),
-        };
-        let mut bytes = bytes.expect("a record always encodes");
+        let header = [MAP_MAGIC.as_slice(), &FORMAT_WITH_BACKUPS.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(&(self, &self.backups), header).expect("a record always encodes");
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         bytes.into()
     }
@@ -223,9 +215,9 @@ impl Record {
             5 => Record::<RankMap8, ()>::upgraded(fields, |()| BTreeMap::new()),
             6..=8 => Record::<RankMap8>::upgraded(fields, |racks| racks),
             MAP_FORMAT => postcard::from_bytes(fields).ok(),
-            FORMAT_WITH_BACKUPS => postcard::from_bytes(fields)
-                .ok()
-                .map(|(record, backups)| Record { backups: Some(backups), ..record }),
+            FORMAT_WITH_BACKUPS => {
+                postcard::from_bytes(fields).ok().map(|(record, backups)| Record { backups, ..record })
+            }
             format => {
                 return Err(format!(
                     "the rank map has format {format}, and this monitor reads only 4 to {FORMAT_WITH_BACKUPS}: run the rankfs that wrote it"

@@ -90,7 +90,7 @@ async fn raise(store: &SharedStore, name: &str, stored: &Record) -> Result<(), S
 /// What cannot be decided afresh.
 fn lasting_part(record: &Record) -> (ClusterKey, Level, Vec<Service>, &BTreeSet<String>, &[GoodBackup]) {
     let Record { key, map, .. } = record;
-    (*key, map.level, map.ranks.iter().map(|slot| slot.service).collect(), &map.revoked, record.backups())
+    (*key, map.level, map.ranks.iter().map(|slot| slot.service).collect(), &map.revoked, &record.backups)
 }
 
 /// If two records ever share a name, a sequel is still one that was stored later.

@@ -48,7 +48,7 @@ impl Monitor {
             takeovers: record.takeovers.iter().cloned().collect(),
             revoked: record.map.revoked.iter().cloned().collect(),
             balancer: record.map.balancer,
-            backups: record.backups().iter().map(|it| self.backup_info(it)).collect(),
+            backups: record.backups.iter().map(|it| self.backup_info(it)).collect(),
             ..status
         }
     }

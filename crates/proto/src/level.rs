@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::probe::{self, Breach};
 
 /// The number in `rankfs --version`, the packages and CHANGELOG.md. Releases that differ only in its last part have one level.
-pub const RELEASE: &str = "0.3.0";
+pub const RELEASE: &str = "0.4.0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Level(pub u16);
@@ -21,7 +21,7 @@ impl Level {
     /// lead gives the cluster its own level.
     pub const NONE: Level = Level(0);
     /// This release's.
-    pub const NEWEST: Level = Level(2);
+    pub const NEWEST: Level = Level(3);
 
     /// The oldest that a release of this level knows.
     pub fn previous(self) -> Level {
@@ -97,7 +97,7 @@ pub enum Misfit {
     Outdated { own: Level, cluster: Level },
     #[error(
         "the cluster is at level {cluster}, and this release of rankfs has level {own}, which is more than one step: \
-         go through each release in between, with `rankfs upgrade finish` after each"
+         go through each release in between, or stop every monitor, server and mount and then run `rankfs upgrade finish`"
     )]
     Skips { own: Level, cluster: Level },
     #[error(

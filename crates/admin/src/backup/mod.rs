@@ -59,7 +59,10 @@ use self::{
     folder::{Backup, Folder},
     index::Index,
 };
-pub(crate) use self::{copies::Copies, restore::is_listening};
+pub(crate) use self::{
+    copies::Copies,
+    restore::{ensure_stopped, is_listening},
+};
 use crate::{
     frozen::with_threads,
     output::progress,

@@ -209,7 +209,7 @@ pub fn is_listening(address: &str) -> bool {
 }
 
 /// A holder goes on without monitors, and would go on freeing blocks.
-pub(super) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
+pub(crate) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
     if let Some(monitor) = config.monitors.iter().find(|it| is_listening(it)) {
         bail!("the monitor at {monitor} is running: stop every monitor, server and mount first");
     }

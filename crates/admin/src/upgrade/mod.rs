@@ -3,6 +3,7 @@
 
 mod prepare;
 mod progress;
+mod stopped;
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use rankfs_proto::{
 };
 use tokio::time::{Instant, sleep};
 
-pub use self::{prepare::prepare, progress::Progress};
+pub use self::{prepare::prepare, progress::Progress, stopped::raise_if_too_old};
 use crate::Admin;
 
 const MONITORS_AGREE_WITHIN: Duration = Duration::from_secs(30);

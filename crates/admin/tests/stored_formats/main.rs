@@ -18,7 +18,6 @@ use rankfs_namespace::rows::{self, Key};
 use rankfs_proto::{
     Entry, Ino, Name, TxnId,
     control::{GoodBackup, RankMap4, RankMap8},
-    level::Newest,
 };
 use rankfs_rank::{Deposited, DepositsDocument, Edit, Ledger};
 
@@ -30,7 +29,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<Record<RankMap8, ()>>("rank map 5");
     layouts.add::<Record<RankMap8>>("rank map 6");
     layouts.add::<Record>("rank map 9");
-    layouts.add::<(Record, Newest<Vec<GoodBackup>>)>("rank map 10");
+    layouts.add::<(Record, Vec<GoodBackup>)>("rank map 10");
     layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
     layouts.add::<BackupIndex<RankMap8>>("backup index 4");
     layouts.add::<BackupIndex>("backup index 5");

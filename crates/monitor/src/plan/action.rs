@@ -5,7 +5,6 @@ use rankfs_proto::{
     Epoch, Level, RankId,
     control::{Action, Cause, GoodBackup, RankSlot, Service},
     ids::MAX_RANKS,
-    level::Newest,
 };
 
 use super::Draft;
@@ -30,7 +29,10 @@ impl Draft<'_> {
                 Ok(())
             }
             Action::Raise(level) => self.raise(level, monitors),
-            Action::BackedUp(ref backup) => self.note_backup(backup),
+            Action::BackedUp(backup) => {
+                self.note_backup(backup);
+                Ok(())
+            }
         }
     }
 
@@ -102,22 +104,18 @@ impl Draft<'_> {
     }
 
     /// Backups may end in another order than they began.
-    fn note_backup(&mut self, backup: &Newest<GoodBackup>) -> Result<(), String> {
-        let level = self.record.map.level;
-        let new = *backup.open(level).ok_or("backups are recorded only after `rankfs upgrade finish`")?;
+    fn note_backup(&mut self, new: GoodBackup) {
         // One that a wrong clock had put in the future would outdate all that follow. That may have been this clock.
         let new = GoodBackup { time: new.time.min(self.wall), ..new };
         let outdates = |one: &GoodBackup, other: &GoodBackup| {
             one.time >= other.time && one.has_contents >= other.has_contents
         };
-        let earlier = self.record.backups().iter();
+        let earlier = self.record.backups.iter();
         let earlier =
             earlier.map(|&old| if old.time > self.wall { GoodBackup { time: new.time, ..old } } else { old });
         let kept = earlier.filter(|old| !outdates(&new, old));
         let is_news = !kept.clone().any(|old| outdates(&old, &new));
-        self.record.backups =
-            Newest::at(level, kept.chain(is_news.then_some(new)).sorted_by_key(|it| it.time).collect());
-        Ok(())
+        self.record.backups = kept.chain(is_news.then_some(new)).sorted_by_key(|it| it.time).collect();
     }
 
     fn revoke(&mut self, credential: &str) -> Result<(), String> {

@@ -3,7 +3,7 @@
 use rankfs_proto::{
     Level, Timestamp,
     control::{Action, AdminResponse, Duty, GoodBackup, MAP_FORMAT, MAP_OBJECT},
-    level::{Misfit, Newest},
+    level::Misfit,
 };
 use rankfs_store::Store;
 
@@ -44,7 +44,7 @@ fn refused(world: &mut World, action: Action, why: &str) {
 
 fn backup(seconds: i64, has_contents: bool) -> Action {
     let backup = GoodBackup { time: Timestamp { seconds, nanos: 0 }, has_contents, warn_after: None };
-    Action::BackedUp(Newest::at(Level::NEWEST, backup).unwrap())
+    Action::BackedUp(backup)
 }
 
 fn stored_format(world: &World) -> u16 {
@@ -107,11 +107,8 @@ fn the_leader_may_die_at_any_moment_of_a_rise() {
 }
 
 #[test]
-fn backups_are_recorded_only_at_their_level_and_outlast_the_monitors() {
+fn backups_are_recorded_before_an_upgrade_is_finished_and_outlast_the_monitors() {
     let mut world = ready(1, 1);
-    refused(&mut world, backup(-10, true), "upgrade finish");
-    assert_eq!(stored_format(&world), MAP_FORMAT);
-    assert_eq!(world.act(RAISE), AdminResponse::Done);
     let mut kinds_after = |action| {
         assert_eq!(world.act(action), AdminResponse::Done);
         MONITORS.into_iter().for_each(|index| _ = world.kill(Monitor(index)));

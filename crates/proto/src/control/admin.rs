@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterStatus, ConnectedClient};
-use crate::{Epoch, Level, RankId, Timestamp, level::Newest};
+use crate::{Epoch, Level, RankId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -48,7 +48,7 @@ pub enum Action {
     },
     /// Puts the cluster at this level for good, if every daemon knows it.
     Raise(Level),
-    BackedUp(Newest<GoodBackup>),
+    BackedUp(GoodBackup),
 }
 
 /// The monitors keep the latest with contents, and any later one without.

@@ -49,6 +49,14 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             dir.display(),
             cluster.racks()
         );
+        if cluster.nodes().iter().all(|name| cluster.pid(name).is_none()) {
+            cluster.start_store().await?;
+            if let Some(level) = super::upgrade::raise_stopped(dir).await? {
+                eprintln!(
+                    "rankfs: the cluster has been raised from level {level}, which this release cannot serve"
+                );
+            }
+        }
         cluster
     } else {
         let usual = Plan::default();

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rankfs_admin::{
     Admin,
     output::say,
-    upgrade::{Progress, finish, prepare},
+    upgrade::{Progress, finish, prepare, raise_if_too_old},
 };
 use rankfs_proto::Level;
 
@@ -30,7 +30,7 @@ enum Step {
         /// A monitor's or a server's, as `rankfs upgrade` shows it
         name: String,
     },
-    /// Raise the cluster to this release's level, once every daemon runs it; the earlier release then cannot be put back
+    /// Raise the cluster to this release's level, once every daemon runs it, or from an older level while all are stopped; the earlier release then cannot be put back
     Finish,
 }
 
@@ -45,15 +45,26 @@ pub async fn run(dir: &Path, Args { step, format }: Args) -> Result<()> {
                 .await?;
             say(format_args!("{name} can be restarted now"))
         }
-        Some(Step::Finish) => match finish(&Admin::open(dir)?).await? {
-            Level::NEWEST => say(format_args!(
-                "the cluster is at level {} already, which is this program's",
-                Level::NEWEST
-            )),
-            _ => say(format_args!(
-                "the cluster is at level {}: `rankfs upgrade` shows the mounts to replace",
-                Level::NEWEST
-            )),
-        },
+        Some(Step::Finish) => {
+            let (admin, level) = (Admin::open(dir)?, Level::NEWEST);
+            if admin.status().await.is_err() && raise_stopped(dir).await?.is_some() {
+                return say(format_args!(
+                    "the stopped cluster is at level {level}: start this release's daemons"
+                ));
+            }
+            match finish(&admin).await? {
+                Level::NEWEST => {
+                    say(format_args!("the cluster is at level {level} already, which is this program's"))
+                }
+                _ => say(format_args!(
+                    "the cluster is at level {level}: `rankfs upgrade` shows the mounts to replace"
+                )),
+            }
+        }
     }
+}
+
+pub(super) async fn raise_stopped(dir: &Path) -> Result<Option<Level>> {
+    let dir = dir.to_owned();
+    tokio::task::spawn_blocking(move || raise_if_too_old(&dir)).await?
 }

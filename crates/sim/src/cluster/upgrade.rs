@@ -2,12 +2,7 @@
 
 use std::time::Duration;
 
-use rankfs_proto::{
-    Instant, Level, Timestamp,
-    control::{Action, GoodBackup},
-    level::Newest,
-    probe::has_encoded_newest,
-};
+use rankfs_proto::{Instant, Level, control::Action, level::Newest, probe::has_encoded_newest};
 
 use super::Cluster;
 use crate::{
@@ -49,8 +44,9 @@ impl Cluster {
         let is_due = self.now() >= Instant(0) + first + TRY_EVERY * self.upgrade_tries;
         if is_due && self.upgrade_tries < TRIES && self.orders_are_answered() {
             self.upgrade_tries = if is_raised { TRIES } else { self.upgrade_tries + 1 };
-            let backup = GoodBackup { time: Timestamp::default(), has_contents: true, warn_after: None };
-            self.order(Newest::at(level, backup).map_or(Action::Raise(Level::NEWEST), Action::BackedUp));
+            // This stands for whatever the release adds, so that the judge is tested even while that is rare.
+            rankfs_namespace::rows::encode(&Newest::at(level, ()));
+            self.order(Action::Raise(Level::NEWEST));
         }
     }
 }
