@@ -1,4 +1,4 @@
-"""A job's own log, whose appends are buffered under a lease."""
+"""A job's own log, whose appends are each committed before they return."""
 
 import ctypes
 import itertools
@@ -12,9 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from library.c_library import connect
-from library.mounts import requests
-from library.rig import Cluster, case, staged
-from library.waiting import soon
+from library.rig import Cluster, case
 
 AS_SLURM_DOES = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 Verdict = tuple[bool, str]
@@ -59,19 +57,47 @@ def writer(log: int, lines: list[bytes]) -> multiprocessing.Process:
     return process
 
 
-@case("B2560")
-def a_jobs_own_log_takes_no_request_for_each_line(cluster: Cluster, a: Path, b: Path) -> Verdict:
+@case("K2")
+def each_line_of_a_jobs_own_log_is_seen_elsewhere_when_it_has_returned(cluster: Cluster, a: Path, b: Path) -> Verdict:
     """One is opened as Slurm does it, and the other has been given a heading."""
-    lines, sent = numbered("job", 3000), []
+    lines, late = numbered("job", 40), 0
     (a / "headed").write_bytes(lines[0])
     for name, flags, rest in ("slurm", AS_SLURM_DOES, lines), ("headed", os.O_WRONLY | os.O_APPEND, lines[1:]):
-        before, log = requests(a), os.open(a / name, flags)
+        log = os.open(a / name, flags)
         for line in rest:
             os.write(log, line)
+            late += lines_of(b / name)[-1:] != [line]
         os.close(log)
-        sent.append(requests(a) - before)
     are_whole = lines_of(b / "slurm") == lines_of(b / "headed") == lines
-    return are_whole and max(sent) < 1000, f"{sent} requests for 3,000 lines; whole: {are_whole}"
+    return are_whole and not late, f"{late} lines were late; whole: {are_whole}"
+
+
+@case("K2")
+def a_second_writer_overwrites_no_line_of_a_paused_node(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
+    for line in lines:
+        os.write(log, line)
+    with paused(cluster, a), (b / "log").open("r+b") as other:
+        other.seek(0, os.SEEK_END)
+        other.write(b"other\n")
+    os.fsync(log)
+    found = lines_of(b / "log")
+    return found == [*lines, b"other\n"], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A3000")
+def a_second_writer_overwrites_no_line_after_a_handover(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
+    for line in lines:
+        os.write(log, line)
+    with paused(cluster, a):
+        cluster.run("rank", "handover", 0).check_returncode()
+        with (b / "log").open("r+b") as other:
+            other.seek(0, os.SEEK_END)
+            other.write(b"other\n")
+    os.fsync(log)
+    found = lines_of(b / "log")
+    return found == [*lines, b"other\n"], f"the log has {[line[:6] for line in found]}"
 
 
 @case("B2560")
@@ -79,7 +105,7 @@ def an_open_log_can_be_followed_from_both_nodes(cluster: Cluster, a: Path, b: Pa
     lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
     for line in lines:
         os.write(log, line)
-    arrives = soon(lambda: lines_of(b / "log") == lines)
+    arrives = lines_of(b / "log") == lines
     os.write(log, b"last\n")
     size, own = os.fstat(log).st_size, (a / "log").read_bytes()
     is_own_seen = own == b"".join(lines) + b"last\n" and size == len(own)
@@ -87,14 +113,12 @@ def an_open_log_can_be_followed_from_both_nodes(cluster: Cluster, a: Path, b: Pa
 
 
 @case("B2560")
-def another_nodes_writer_comes_after_the_buffered_lines(cluster: Cluster, a: Path, b: Path) -> Verdict:
-    """It writes at the end that its opening has shown. From then on, each append is seen at once."""
+def another_nodes_writer_comes_after_the_jobs_lines(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    """It writes at the end that its opening has shown."""
     lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
     for line in lines:
         os.write(log, line)
-    began = time.monotonic()
     with (b / "log").open("r+b") as other:
-        staged(time.monotonic() - began < 0.9, "the recall may have lapsed")
         other.seek(0, os.SEEK_END)
         other.write(b"other\n")
     for line in lines:
@@ -104,7 +128,7 @@ def another_nodes_writer_comes_after_the_buffered_lines(cluster: Cluster, a: Pat
 
 
 @case("A2563")
-def an_opening_that_is_older_than_the_lease_finds_the_true_end(cluster: Cluster, a: Path, b: Path) -> Verdict:
+def an_opening_that_is_older_than_the_lines_finds_the_true_end(cluster: Cluster, a: Path, b: Path) -> Verdict:
     ways: dict[str, Callable[[int], int]] = {
         "seek": lambda other: os.lseek(other, 0, os.SEEK_END),
         "fstat": lambda other: os.fstat(other).st_size,
@@ -124,7 +148,7 @@ def an_opening_that_is_older_than_the_lease_finds_the_true_end(cluster: Cluster,
 
 
 @case("C2564")
-def buffered_lines_do_not_undo_a_later_time(cluster: Cluster, a: Path, b: Path) -> Verdict:
+def a_logs_lines_do_not_undo_a_later_time(cluster: Cluster, a: Path, b: Path) -> Verdict:
     log = os.open(a / "log", AS_SLURM_DOES)
     for line in numbered("job", 6):
         os.write(log, line)
@@ -135,7 +159,7 @@ def buffered_lines_do_not_undo_a_later_time(cluster: Cluster, a: Path, b: Path) 
 
 
 @case("A45")
-def only_a_killed_processs_lines_are_dropped_for_a_rerun(cluster: Cluster, a: Path, b: Path) -> Verdict:
+def no_line_of_a_killed_process_is_dropped_for_a_rerun(cluster: Cluster, a: Path, b: Path) -> Verdict:
     """Two processes share a log. One is killed while their mount is paused, and another node appends."""
     log, first, killed, live = (
         os.open(a / "log", AS_SLURM_DOES),
@@ -153,8 +177,7 @@ def only_a_killed_processs_lines_are_dropped_for_a_rerun(cluster: Cluster, a: Pa
     os.close(log)
     victim.join()
     found = lines_of(b / "log")
-    staged(killed[0] not in found[: found.index(b"rerun\n")], "the lines were committed before the pause")
-    return found == [*first, b"rerun\n", *live], f"the log has {[line[:8] for line in found]}"
+    return found == [*first, *killed, *live, b"rerun\n"], f"the log has {[line[:8] for line in found]}"
 
 
 @case("A45")
@@ -167,7 +190,7 @@ def a_killed_jobs_last_lines_are_kept_before_its_reruns(cluster: Cluster, a: Pat
 
 
 @case("B2560")
-def the_librarys_position_is_the_end_of_its_buffered_lines(cluster: Cluster, a: Path, b: Path) -> Verdict:
+def the_librarys_position_is_the_end_of_its_last_append(cluster: Cluster, a: Path, b: Path) -> Verdict:
     library, fs = connect(cluster)
     log, ends = library.rankfs_open(fs, b"/log", AS_SLURM_DOES, 0o644), []
     for _ in range(2):

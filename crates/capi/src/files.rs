@@ -37,8 +37,6 @@ struct Open {
     file: File,
     flags: i32,
     position: tokio::sync::Mutex<u64>,
-    /// The position is the end of the last append instead, which may be known only after a commit.
-    is_after_appends: AtomicBool,
 }
 
 impl Open {
@@ -53,21 +51,12 @@ impl Open {
         Ok(fs.files.getattr(&fs.caller, self.file.handle()).await?)
     }
 
-    async fn position(&self) -> Result<tokio::sync::MutexGuard<'_, u64>> {
-        let mut position = self.position.lock().await;
-        if self.is_after_appends.load(Relaxed) {
-            *position = self.file.end_of_appends().await?.unwrap_or(*position);
-            self.is_after_appends.store(false, Relaxed);
-        }
-        Ok(position)
-    }
-
     /// Runs a read or write at `offset`, or for -1 at the position, which it then moves.
     async fn transfer(&self, offset: i64, at: impl AsyncFnOnce(u64) -> Result<u64>) -> Result<u64> {
         if offset != -1 {
             return at(u64::try_from(offset).map_err(|_| Errno::Invalid)?).await;
         }
-        let mut position = self.position().await?;
+        let mut position = self.position.lock().await;
         at(*position).await.inspect(|moved| *position += moved)
     }
 }
@@ -160,12 +149,7 @@ extern "C" fn rankfs_open(fs: Fs, path: Text, flags: i32, mode: u32) -> i32 {
             return Err(Failure(libc::EMFILE));
         }
         let file = open_file(fs, path.bytes()?, flags, permissions(mode)).await?;
-        Ok(descriptors.lock().insert(Arc::new(Open {
-            file,
-            flags,
-            position: <_>::default(),
-            is_after_appends: false.into(),
-        })) as u64)
+        Ok(descriptors.lock().insert(Arc::new(Open { file, flags, position: <_>::default() })) as u64)
     }) as i32
 }
 
@@ -206,15 +190,9 @@ extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: 
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
         connected(fs)?.connect_to_data_pool().await?;
         let written = if open.flags & libc::O_APPEND != 0 {
-            if offset != -1 {
-                // This append must not move it.
-                drop(open.position().await?);
-            }
             let append = async |_, part: &[u8]| {
-                open.file.append(part).await?;
-                if offset == -1 {
-                    let _position = open.position.lock().await;
-                    open.is_after_appends.store(true, Relaxed);
+                if let Some(end) = open.file.append(part).await?.filter(|_| offset == -1) {
+                    *open.position.lock().await = end;
                 }
                 Ok(())
             };
@@ -253,7 +231,7 @@ async fn write_in_parts(bytes: &[u8], write: impl AsyncFn(u64, &[u8]) -> Result<
 extern "C" fn rankfs_lseek(fs: Fs, fd: i32, offset: i64, whence: i32) -> i64 {
     count(async {
         let open = opened(fs, fd)?;
-        let mut position = open.position().await?;
+        let mut position = open.position.lock().await;
         let from = match whence {
             libc::SEEK_DATA | libc::SEEK_HOLE => {
                 let wanted = if whence == libc::SEEK_DATA { Region::Data } else { Region::Hole };

@@ -295,7 +295,6 @@ fn assemble(
         shared.client.make_synchronous();
     }
     tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
-    tokio::spawn(Shared::vouch_for_writers(Arc::downgrade(&shared)));
     tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
     Ok((shared, keeper))
 }

@@ -94,7 +94,7 @@ pub struct Shared {
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
     /// How many requests have become tasks, and have yet to end.
     waiting: AtomicUsize,
-    pub kills: Kills,
+    kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: Threads,
 }

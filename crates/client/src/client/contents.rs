@@ -5,11 +5,10 @@ use std::sync::{Arc, Weak};
 use rankfs_net::{PerProcess, Threads};
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::{Client, Inner};
 use crate::{
-    Read, Value,
     contents::{Contents, Done, Op, OpId, OpeningId, Output, Settings, Transfer},
     machine::{ClientMachine, Out, Payer},
 };
@@ -25,8 +24,6 @@ pub(super) struct ContentsShell {
     client: Weak<Inner>,
     /// Where the client's sockets are served.
     runtime: tokio::runtime::Handle,
-    /// Whom to ask whether the writers of overtaken lines live.
-    doubts: Option<mpsc::UnboundedSender<(Ino, Vec<u32>)>>,
 }
 
 struct OpenOp {
@@ -61,7 +58,6 @@ impl Default for ContentsShell {
             waiters: FxHashMap::default(),
             client: Weak::new(),
             runtime: tokio::runtime::Handle::current(),
-            doubts: None,
         }
     }
 }
@@ -88,9 +84,6 @@ impl ContentsShell {
                     runtime.spawn(run(self.client.clone(), transfer));
                 }
             }
-        }
-        while let Some(doubt) = self.machine.next_doubt() {
-            self.doubts.iter().for_each(|owner| _ = owner.send(doubt.clone()));
         }
         wake
     }
@@ -130,37 +123,6 @@ impl Client {
             }
             opening
         })
-    }
-
-    /// Gives each file whose lines have been overtaken, with their processes. Those wait until the owner has [vouched](Self::vouch).
-    pub fn doubted_writers(&self) -> mpsc::UnboundedReceiver<(Ino, Vec<u32>)> {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        self.0.driver.read(|shell, _| {
-            shell.contents.doubts = Some(sender);
-            shell.contents.machine.refer_doubts();
-        });
-        receiver
-    }
-
-    /// See [`Contents::vouch`].
-    pub fn vouch(&self, file: Ino, killed: &[u32]) {
-        self.0.driver.with(|shell, _, _| shell.contents.machine.vouch(file, killed));
-    }
-
-    /// If the file is open for writing, returns it as it is with any other client's buffered lines.
-    pub(crate) async fn recall_log(&self, caller: &Caller, file: Handle, core: Core) -> crate::Result<Core> {
-        if !self.must_recall_log(file.ino, &core) {
-            return Ok(core);
-        }
-        let Value::Core(core) = Box::pin(self.read(caller, Read::RecallLog { file })).await? else {
-            return Err(Errno::Io.into());
-        };
-        self.0.driver.read(|shell, _| shell.contents.machine.note_log_recalled(file.ino, &core));
-        Ok(core)
-    }
-
-    pub(crate) fn must_recall_log(&self, file: Ino, core: &Core) -> bool {
-        core.is_log() && self.contents(|contents| contents.must_recall_log(file, core))
     }
 
     pub(crate) fn prefetch(&self, opening: OpeningId, range: std::ops::Range<u64>) {

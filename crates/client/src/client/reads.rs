@@ -63,7 +63,7 @@ impl Client {
         self.0.driver.read(|shell, now| shell.machine.cached_with_receipt(now.instant, caller, read))
     }
 
-    /// An inode's cached attributes, unless this client has writes of its own to add to them, or must wait for another's.
+    /// An inode's cached attributes, unless this client has writes of its own to add to them.
     pub fn cached_if_unwritten(&self, caller: &Caller, node: Handle) -> Option<Attr> {
         self.0.driver.read(|shell, now| {
             let Value::Attr(attr) =
@@ -73,7 +73,6 @@ impl Client {
             };
             let contents = &shell.contents.machine;
             let is_written = contents.has_backlog(node.ino)
-                || contents.must_recall_log(node.ino, &attr.core)
                 || contents.is_size_unsure(attr.clone(), SizeFor::Reading)
                 || contents.with_own_writes(attr.clone()) != attr;
             (!is_written).then_some(attr)

@@ -189,7 +189,7 @@ impl Shell {
                     "this client has lost {loss}, so all its calls fail from now on: mount or connect again"
                 );
             }
-            Notice::Deposited { .. } | Notice::Carried { .. } | Notice::LogRecalled { .. } => {}
+            Notice::Deposited { .. } | Notice::Carried { .. } => {}
             Notice::SessionEnded(end) => {
                 let lost = end.changes.iter().filter(|change| change.fate.is_err()).count();
                 if lost > 0 || end.why == Ending::Evicted {

@@ -39,8 +39,6 @@ pub struct Writer {
     pub job: Option<Job>,
     /// It is the kernel, with the stores of whoever has the file mapped.
     pub stores: bool,
-    /// It appends under the lease on a [log](super::logs).
-    pub lines: bool,
 }
 
 impl Writer {
@@ -48,7 +46,7 @@ impl Writer {
 
     /// Enough to tell which writes are that process's.
     pub const fn by(opening: OpeningId, process: Option<u32>) -> Writer {
-        Writer { opening, process, job: None, stores: false, lines: false }
+        Writer { opening, process, job: None, stores: false }
     }
 
     /// None means everybody, and an unknown process may be any.
@@ -165,7 +163,6 @@ pub struct Commit {
     pub session: Option<SessionId>,
     pub late: Option<Seen>,
     pub is_bulky: bool,
-    pub has_lines: bool,
 }
 
 impl Commit {
@@ -184,8 +181,7 @@ impl Commit {
         };
         let fits = load.is_light(settings)
             && chunks <= settings.commit_chunks
-            && (piece.chunk == LAST_CHUNK, piece.writer.lines, piece.late)
-                == (self.appends(), self.has_lines, self.late)
+            && (piece.chunk == LAST_CHUNK, piece.late) == (self.appends(), self.late)
             && session.zip(self.session).is_none_or(|(one, other)| one == other);
         if self.pieces > 0 && !fits {
             mark!("contents: a commit leaves pieces for the next");
@@ -194,7 +190,6 @@ impl Commit {
         }
         (self.pieces, self.session, self.late) = (self.pieces + 1, self.session.or(session), piece.late);
         self.is_bulky |= matches!(piece.stage, Stage::Bulky);
-        self.has_lines = piece.writer.lines;
         self.loads.insert(piece.chunk, load);
         true
     }
@@ -473,11 +468,6 @@ impl Backlog {
             || self.pieces.iter().any(|piece| piece.writer.opening == opening)
     }
 
-    /// Of the pieces that were appended under the lease on a log.
-    pub fn line_writers(&self) -> impl Iterator<Item = Writer> {
-        self.pieces.iter().map(|piece| piece.writer).filter(|writer| writer.lines)
-    }
-
     fn gathers_appends(&self) -> bool {
         self.buffers.last_key_value().is_some_and(|(&(chunk, _), _)| chunk == LAST_CHUNK)
     }
@@ -586,14 +576,8 @@ impl Backlog {
 
     /// The next commit, if somebody waits for it or it can grow no more.
     pub fn begin_commit(&mut self, most_pieces: usize, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
-        let mut commit = Commit {
-            pieces: 0,
-            loads: BTreeMap::new(),
-            session: None,
-            late: None,
-            is_bulky: false,
-            has_lines: false,
-        };
+        let mut commit =
+            Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None, is_bulky: false };
         let mut stored = self
             .pieces
             .iter()

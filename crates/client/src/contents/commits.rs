@@ -7,9 +7,9 @@
 //! a refusal is what covers a commit that was already on its way when the job was killed.
 //!
 //! An append cannot go beneath anything. So any change overtakes it, and if its writer has gone before it was
-//! acknowledged, it is withdrawn. The lines of [`logs`](super::logs) are the only appends that a mount or the library acknowledges sooner.
+//! acknowledged, it is withdrawn.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Caller, Errno, Ino,
@@ -20,7 +20,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    Contents, Done, Output,
+    Contents, Done, OpId, Output,
     backlog::{LAST_CHUNK, Piece, Writer},
     failures::Failure,
     faults::as_loss,
@@ -93,19 +93,14 @@ impl Contents {
         });
         let seen = commit.late.unwrap_or(file.seen());
         // Stores must be cut where another client has truncated the file, which only a refusal shows.
-        let is_leased = file.log.keeps_to_its_lease(&commit);
-        let must_confirm = commit.late.is_none()
-            && !is_leased
-            && self.now.instant < file.is_shared_until
-            && !file.backlog.has_stores();
-        let must_be_next =
-            !must_confirm && (then_times.is_some() || (commit.appends() && !seen.late && !is_leased));
+        let must_confirm =
+            commit.late.is_none() && self.now.instant < file.is_shared_until && !file.backlog.has_stores();
+        let must_be_next = !must_confirm && (then_times.is_some() || (commit.appends() && !seen.late));
         let kind = match file.backlog.changed_by_commit() {
-            _ if commit.appends() => self.kind_of_append(client, ino, &commit, must_be_next),
+            _ if commit.appends() => WriteKind::Append,
             Some(changed) => WriteKind::Rewrite { changed },
             None => WriteKind::Place,
         };
-        let file = self.files.get_mut(&ino).expect("it was just there");
         let write = Write {
             // A killed job's times must not land on what its rerun has written, at whatever offset.
             if_version: must_be_next.then_some(seen.version),
@@ -114,7 +109,7 @@ impl Contents {
             is_rough: kind == WriteKind::Place && commit.late.is_some_and(|seen| !seen.late),
             kind,
             mtime: Some(SetTime::To(time)),
-            seen: (!must_confirm && !is_leased).then_some(seen),
+            seen: (!must_confirm).then_some(seen),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             must_be_exact: !file.is_inexact,
@@ -147,13 +142,8 @@ impl Contents {
         if answer == Err(Error::Lost(Lost::Unknown)) {
             client.stop_for_lost_bytes(ino);
         }
-        let rank = if let Ok(Value::Changed { session, .. }) = answer { Some(session.rank) } else { None };
-        let outcome = new_attr(answer);
-        self.on_log_commit(client, ino, &commit, rank.zip(outcome.as_ref().ok()));
-        let file = self.woken(ino);
-        let attr = match outcome {
+        let attr = match new_attr(answer) {
             Ok(attr) => attr,
-            Err(Errno::Overtaken) => return self.on_lines_overtaken(ino, &commit),
             Err(Errno::NotPermitted | Errno::Denied | Errno::Invalid) if rider.is_some() => {
                 mark!("contents: a commit is sent again without the times that came with it");
 
@@ -225,7 +215,7 @@ impl Contents {
         file.on_changed(now, attr.clone());
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
-        let appends = commit.appends();
+        let (appends, waiting) = (commit.appends(), file.waiting.clone());
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
             file.compactor.note_load(chunk, load, attr.core.clone(), &settings);
@@ -246,7 +236,7 @@ impl Contents {
             self.note_failure(ino, <_>::default(), Failure::Inexact);
         }
         if appends {
-            self.note_ends(&pieces, attr.core.size);
+            self.note_ends(ino, &pieces, attr.core.size, waiting);
         }
         for piece in pieces {
             self.buffers.give_back(share, piece.cost);
@@ -261,13 +251,25 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    /// Tells their openings where these appends ended, given the size that their commit brought the file to.
-    fn note_ends(&mut self, pieces: &[Piece], size: u64) {
-        let length = |piece: &Piece| piece.extents.iter().map(Extent::length).sum::<u64>();
-        let mut end = size.saturating_sub(pieces.iter().map(length).sum());
-        for piece in pieces {
-            end += length(piece);
-            self.openings.entry(piece.writer.opening).and_modify(|opening| opening.appended_to = Some(end));
+    /// Tells the appends that wait where they ended, given the size that their commit brought the file to.
+    fn note_ends(
+        &mut self,
+        ino: Ino,
+        pieces: &[Piece],
+        mut end: u64,
+        waiting: impl IntoIterator<Item = OpId>,
+    ) {
+        let mut ends = BTreeMap::new();
+        for piece in pieces.iter().rev() {
+            ends.insert(piece.serial, end);
+            end = end.saturating_sub(piece.extents.iter().map(Extent::length).sum());
+        }
+        // One that something else has just woken is waiting still.
+        for op in waiting.into_iter().chain(self.woken_ops.iter().copied()) {
+            if let Some(running) = self.ops.get_mut(&op).filter(|running| running.ino() == Some(ino)) {
+                running.ends_at =
+                    running.ends_at.or(running.last_piece.and_then(|last| ends.get(&last).copied()));
+            }
         }
     }
 

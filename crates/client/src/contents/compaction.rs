@@ -181,10 +181,7 @@ impl Contents {
             }
             (Stage::Committing(reserved), answer) => {
                 // It need not have moved the ctime.
-                let outcome = new_attr(answer).map(|attr| {
-                    self.logs.note_changed(&attr, false);
-                    self.woken(ino).on_changed(Instant(0), attr)
-                });
+                let outcome = new_attr(answer).map(|attr| self.woken(ino).on_changed(Instant(0), attr));
                 match outcome {
                     Ok(()) => self.reservations.on_used(client, reserved.held()),
                     Err(_) => self.reservations.release(&mut self.outbox, reserved),

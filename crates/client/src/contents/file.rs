@@ -13,7 +13,6 @@ use super::{
     backlog::{Backlog, Commit},
     compaction::Compactor,
     full::Hold,
-    logs::Log,
     shares::Share,
 };
 use crate::Ticket;
@@ -26,7 +25,6 @@ pub struct File {
     pub handle: Handle,
     pub openings: BTreeSet<OpeningId>,
     pub backlog: Backlog,
-    pub log: Log,
     /// If a full store has refused a part of the backlog.
     pub hold: Option<Hold>,
     /// It had no name at the last look, which is made only for a hold or a stall.
@@ -103,7 +101,6 @@ impl File {
             handle,
             openings: BTreeSet::new(),
             backlog,
-            log: Log::default(),
             hold: None,
             is_removed: false,
             lacks_stores: false,
@@ -284,8 +281,9 @@ pub struct Opening {
     pub unheard: Option<Errno>,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
     pub has_begun: bool,
-    /// Where the last of its appends that have been committed ends.
-    pub appended_to: Option<u64>,
+    /// Only 0.3.0 saves this, and nothing needs it.
+    #[serde(default, skip_serializing, rename = "appended_to")]
+    pub _appended_to: serde::de::IgnoredAny,
     #[serde(skip)]
     pub read_ahead: super::reads::ReadAhead,
 }

@@ -9,7 +9,6 @@
 //! | `ops`, `reads` | what callers ask for, each run again from its start whenever something that it waits for happens |
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
-//! | `logs` | buffering the appends to a file that has no other writer |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `faults` | the same for bytes that are refused for any other reason, such as damage |
 //! | `stalls` | a mapping's stores that cannot be held any more |
@@ -31,7 +30,6 @@ mod fetcher;
 mod file;
 mod full;
 mod layouts;
-mod logs;
 mod lru;
 mod neighbours;
 mod op;
@@ -59,7 +57,6 @@ use self::{
     fetcher::{Fetcher, Reader},
     file::{File, Opening},
     layouts::Layouts,
-    logs::Logs,
     neighbours::Neighbours,
     ops::Running,
     outbox::{Outbox, Purpose},
@@ -120,7 +117,6 @@ pub struct Contents {
     losses: u64,
     unreported_losses: BTreeSet<Ino>,
     failures: Failures,
-    logs: Logs,
 
     layouts: Layouts,
     fetcher: Fetcher,
@@ -160,7 +156,6 @@ impl Contents {
             losses: 0,
             unreported_losses: BTreeSet::new(),
             failures: Failures::default(),
-            logs: Logs::default(),
             layouts: Layouts::new(settings.layout_bytes),
             fetcher: Fetcher::new(settings),
             neighbours: Neighbours::default(),
@@ -174,7 +169,6 @@ impl Contents {
         let id = OpeningId(self.last_opening);
         let file = self.files.entry(handle.ino).or_insert_with(|| {
             client.hold(handle.ino);
-            self.logs.note_open(handle.ino);
             File::new(handle, caller.clone(), Backlog::after(self.retired_serial))
         });
         file.openings.insert(id);
@@ -190,7 +184,7 @@ impl Contents {
             unheard: None,
             read_ahead,
             has_begun: false,
-            appended_to: None,
+            _appended_to: serde::de::IgnoredAny,
         };
         self.openings.insert(id, opening);
         id
@@ -208,7 +202,6 @@ impl Contents {
 
     /// For an open file that this client has just made.
     pub fn note_made(&mut self, now: Instant, attr: Attr) {
-        self.logs.note_begun(&attr);
         self.files.entry(attr.handle.ino).and_modify(|file| file.on_changed(now, attr));
     }
 
@@ -310,7 +303,6 @@ impl Contents {
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
             }
-            &Notice::LogRecalled { file, why } => self.on_log_recalled(file, why),
             Notice::Stopped => self.on_stopped(client),
         }
     }
@@ -477,13 +469,11 @@ impl Contents {
             self.review_hold(ino);
         }
         self.bar_seals_until_committed(client, ino);
-        self.release_log_if_done(client, ino);
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.layouts.forget_before(ino, self.files[&ino].seen().version);
             self.files.remove(&ino);
             client.let_go(ino);
-            self.logs.note_closed(ino);
         }
     }
 

@@ -28,11 +28,9 @@ pub enum Op {
     WriteAccepted { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// The same for stores through a mapping, which never make the file longer.
     WriteBack { opening: OpeningId, caller: Caller, offset: u64, data: Bytes },
-    /// An append and a flush. If it is abandoned, it lands only before
+    /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before
     /// any change that its client has not seen.
-    ///
-    /// If its caller is sure to flush, it `may_be_buffered` under the lease on a log instead.
-    Append { opening: OpeningId, caller: Caller, data: Bytes, may_be_buffered: bool },
+    Append { opening: OpeningId, caller: Caller, data: Bytes },
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
     /// Only its caller can make them anew, so it waits for as long as they are held.
@@ -109,6 +107,7 @@ pub enum Done {
     Nothing,
     Bytes(Parts),
     Attr(Attr),
+    EndsAt(u64),
 }
 
 /// What a file's size is wanted for.

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Ino,
+    attr::{SET_GID, SET_UID},
     content::{CHUNK_BYTES, MAX_FILE_BYTES},
     mark,
     ops::{Change, Seen, SetAttr, SetTime, Write, WriteKind},
@@ -60,10 +61,9 @@ pub struct Running {
     quota_question: Question,
     losses_before: u64,
     pub reading: Reading,
-    /// The last piece of a rewrite.
+    /// The last piece of an append or a rewrite, and where in the file the rank has put an append's end.
     pub last_piece: Option<u64>,
-    /// It is an append that is buffered under the lease on a log.
-    pub is_line: bool,
+    pub ends_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -129,7 +129,7 @@ impl Running {
             losses_before,
             reading: Reading::default(),
             last_piece: None,
-            is_line: false,
+            ends_at: None,
         })
     }
 
@@ -224,9 +224,7 @@ impl Contents {
             | Op::WriteAccepted { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
-            Op::Append { opening, caller, data, .. } => {
-                self.append(client, run, (opening, &caller), &data).map(nothing)
-            }
+            Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
             Op::Rewrite { opening, seen, offset, data, changed, writer } => {
                 let caller = writer.unwrap_or_else(|| run.caller().clone());
                 self.rewrite(client, run, (opening, &caller), seen, (offset, &data), changed).map(nothing)
@@ -294,15 +292,10 @@ impl Contents {
         (running.parked, running.answer) = (false, Some(answer.clone()));
         self.woken_ops.insert(id);
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
-        if let Op::SetAttr { set: SetAttr { size: Some(0), .. }, .. } = running.op {
-            self.logs.note_begun(&attr);
-            if self.losses == running.losses_before {
-                self.failures.on_emptied(ino);
-            }
-        } else if matches!(running.op, Op::SetAttr { set: SetAttr { size: Some(_), .. }, .. })
-            || !matches!(running.op, Op::SetAttr { .. })
+        if let Op::SetAttr { set: SetAttr { size: Some(0), .. }, .. } = running.op
+            && self.losses == running.losses_before
         {
-            self.logs.note_changed(&attr, false);
+            self.failures.on_emptied(ino);
         }
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.on_changed(self.now.instant, attr);
@@ -324,7 +317,7 @@ impl Contents {
             }
             self.buffer(run, (opening, caller), offset, data);
             // The rank clears set-id bits, which must be gone when the write returns.
-            if !core.has_set_id() {
+            if core.mode & (SET_UID | SET_GID) == 0 {
                 return Ok(());
             }
             (run.progress, run.barriers) = (Progress::Buffered, None);
@@ -338,30 +331,25 @@ impl Contents {
         run: &mut Running,
         (opening, caller): (OpeningId, &Caller),
         data: &Bytes,
-    ) -> Step<()> {
+    ) -> Step<Done> {
         if run.unplaced_append().is_none() {
             self.prepare_write(client, run, (opening, caller), None, data)?;
             if data.is_empty() {
-                return Ok(());
-            }
-            let ino = run.file().ino;
-            run.is_line = matches!(run.op, Op::Append { may_be_buffered: true, .. })
-                && self.takes_line(client, ino, run.core.as_ref());
-            if run.is_line {
-                self.buffer(run, (opening, caller), None, data);
-                return Ok(());
+                return Ok(Done::Nothing);
             }
             // It must have a piece to itself.
+            let ino = run.file().ino;
             (run.progress, run.barriers) = (Progress::Offered(self.hurry(ino)), None);
             self.buffer(run, (opening, caller), None, data);
-            self.hurry(ino);
+            run.last_piece = Some(self.hurry(ino));
         }
         let flushed = self.flush(run, opening);
         if let (Err(Stop::Fail(Errno::NoSpace)), Some(serial)) = (&flushed, run.unplaced_append()) {
             // Its caller may well append the same record again.
             self.withdraw(run.file().ino, serial);
         }
-        flushed
+        flushed?;
+        Ok(run.ends_at.map_or(Done::Nothing, Done::EndsAt))
     }
 
     fn rewrite(
@@ -414,7 +402,6 @@ impl Contents {
         // late, and to a shared log it names no version. There the query would double its trips.
         let file = &self.files[&run.file().ino];
         let joins_others = matches!(run.op, Op::Append { .. })
-            && !client.has_log_lease(run.file().ino)
             && self.now.instant < file.is_shared_until
             && run.quota_question == Question::Unasked;
         let size =
@@ -640,7 +627,8 @@ impl Contents {
             && set.gid.is_none_or(|gid| gid == core.gid)
             && (set.size, set.atime, set.mtime, set.if_version) == (None, None, None, None);
         // A chown takes set-id bits and capabilities, and any change must meet a seal's marks.
-        let has_other_effects = core.has_set_id() || core.has_xattrs || core.seal.has_marks();
+        let has_other_effects =
+            core.mode & (SET_UID | SET_GID) != 0 || core.has_xattrs || core.seal.has_marks();
         (is_the_same
             && !has_other_effects
             && client.owns(run.caller(), core)

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::{Ino, block::BlockName};
-use serde::{Deserialize, Serialize};
+use rankfs_proto::block::BlockName;
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use super::{
     Contents, OpeningId,
@@ -18,7 +18,9 @@ pub struct SavedContents {
     losses: u64,
     failures: SavedFailures,
     told: BTreeSet<u32>,
-    own_logs: Vec<(Ino, u64)>,
+    /// Only 0.3.0 saves this. It has committed their lines, since it is idle.
+    #[serde(default, skip_serializing, rename = "own_logs")]
+    _own_logs: IgnoredAny,
     free_blocks: Vec<(SessionId, Vec<BlockName>)>,
 }
 
@@ -43,7 +45,7 @@ impl Contents {
     pub fn save(&self) -> SavedContents {
         #[rustfmt::skip]
         let Contents {
-            losses, failures, told, reservations, logs,
+            losses, failures, told, reservations,
             // Each opening is saved by its owner.
             files: _, openings: _, last_opening: _, streams: _,
             // The successor has its own.
@@ -56,13 +58,15 @@ impl Contents {
             losses: *losses,
             failures: failures.save(),
             told: told.clone(),
-            own_logs: logs.save(),
+            _own_logs: IgnoredAny,
             free_blocks: reservations.save(),
         }
     }
 
-    pub fn resume(&mut self, SavedContents { losses, failures, told, own_logs, free_blocks }: SavedContents) {
-        self.logs.resume(own_logs);
+    pub fn resume(
+        &mut self,
+        SavedContents { losses, failures, told, free_blocks, _own_logs }: SavedContents,
+    ) {
         (self.losses, self.failures, self.told) = (losses, Failures::resume(failures), told);
         self.reservations.resume(free_blocks);
     }

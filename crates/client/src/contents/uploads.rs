@@ -14,8 +14,7 @@ use super::{
 };
 use crate::machine::ClientMachine;
 
-/// Some writes are committed so many times sooner than the rest.
-const HASTE: u32 = 5;
+const HASTE_UNDER_A_QUOTA: u32 = 5;
 
 impl Contents {
     /// Who would pay for this caller's write to the file.
@@ -42,17 +41,15 @@ impl Contents {
         (file.share, file.written) = (share, now.wall);
         // A quota counts only what is committed, so a file that has one must not get far ahead of that.
         let is_far_ahead = |core: &Core| offset.unwrap_or(0) > core.size + settings.block_bytes as u64;
-        // People follow a log, and want its last lines most when its node has died.
-        let haste = if run.is_line || file.charged.as_ref().is_some_and(is_far_ahead) { HASTE } else { 1 };
+        let haste = if file.charged.as_ref().is_some_and(is_far_ahead) { HASTE_UNDER_A_QUOTA } else { 1 };
         let due = now.instant + settings.commit_after / haste;
         if file.due.is_none_or(|later| later > due) {
             file.due.replace(due).inspect(|&later| _ = self.due.remove(&(later, ino)));
             self.due.insert((due, ino));
         }
-        // Other appends stay together. Being late costs them only what a later truncation would take anyway.
-        let process = caller.process.filter(|_| offset.is_some() || run.is_line);
-        let writer =
-            Writer { opening, process, job: caller.job(), stores: run.writes_back(), lines: run.is_line };
+        // Appends stay together. Being late costs them only what a later truncation would take anyway.
+        let (process, stores) = (offset.and(caller.process), run.writes_back());
+        let writer = Writer { opening, process, job: caller.job(), stores };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);

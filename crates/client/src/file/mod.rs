@@ -120,7 +120,6 @@ impl Files {
         }
         // A truncation takes the lock itself.
         if access.write && !access.truncate {
-            core = self.0.client.recall_log(caller, handle, core).await?;
             self.begin_writing(handle, &core).await?;
         } else if access.execute {
             file.program = self.begin_running(caller, handle, &core).await?;
@@ -278,7 +277,6 @@ impl Files {
         if purpose == SizeFor::Showing {
             return Ok(self.with_own_writes(attr).await);
         }
-        let attr = self.with_others_lines(attr).await;
         let sure = |contents: &Contents| {
             (!contents.is_size_unsure(attr.clone(), purpose)).then(|| as_written(contents, attr))
         };
@@ -297,7 +295,7 @@ impl Files {
             let has_writes = self.0.client.contents(|contents| contents.has_any_backlog());
             let attr = if follow { paths.stat(path).await } else { paths.lstat(path).await }?;
             if !has_writes || attr.core.kind != Kind::File {
-                return Ok(self.with_own_read(self.with_others_lines(attr).await, None));
+                return Ok(self.with_own_read(attr, None));
             }
             // Until now we did not know which file to keep, so its writes may be neither here nor in that answer.
             match self.getattr(paths.caller(), attr.handle).await {
@@ -309,19 +307,8 @@ impl Files {
 
     /// The same for attributes that were read in another way.
     pub async fn with_own_writes(&self, attr: Attr) -> Attr {
-        let attr = self.with_others_lines(attr).await;
         let _kept = self.settle_size(attr.clone(), SizeFor::Showing).await;
         self.0.client.contents(|contents| as_written(contents, attr))
-    }
-
-    /// See [`Contents::must_recall_log`].
-    async fn with_others_lines(&self, attr: Attr) -> Attr {
-        let (client, root) = (&self.0.client, &Caller::root());
-        if !client.must_recall_log(attr.handle.ino, &attr.core) {
-            return attr;
-        }
-        _ = client.recall_log(root, attr.handle, attr.core.clone()).await;
-        Box::pin(client.getattr(root, attr.handle)).await.unwrap_or(attr)
     }
 
     /// It never waits, so the size may lack another client's appends.

@@ -95,10 +95,7 @@ impl File {
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         let began = Instant::now();
-        let mut bytes = self.read_chunks(offset, length).await?;
-        if bytes.len() < length && self.writing.is_some() && Box::pin(self.recall_log()).await {
-            bytes = Box::pin(self.read_chunks(offset, length)).await?;
-        }
+        let bytes = self.read_chunks(offset, length).await?;
         let end = (bytes.len() < length).then(|| offset + bytes.len() as u64);
         if bytes.is_empty() {
             self.chase.lock().end();
@@ -106,13 +103,6 @@ impl File {
             _ = self.client().ask_for_turn(&self.caller, self.handle(), turn).await;
         }
         Ok(bytes)
-    }
-
-    /// For an opening that may write at the end which it has read to. Says whether that may have moved.
-    async fn recall_log(&self) -> bool {
-        let (client, file) = (self.client(), self.handle());
-        let Ok(core) = client.core(&self.caller, file).await else { return false };
-        client.must_recall_log(file.ino, &core) && client.recall_log(&self.caller, file, core).await.is_ok()
     }
 
     async fn read_chunks(&self, offset: u64, length: usize) -> Result<Bytes> {
@@ -147,25 +137,19 @@ impl File {
         Ok(())
     }
 
-    /// Writes at wherever the end of the file is at the commit, so appenders on different machines never overwrite each other.
-    /// Up to 16 MiB stay together. It returns after that commit, unless the file is this client's own log.
-    pub async fn append(&self, data: &[u8]) -> Result<()> {
+    /// Writes at wherever the end of the file is at the commit, so appenders on different machines
+    /// never overwrite each other. Up to 16 MiB stay together. It returns after that commit, with the offset
+    /// after its last byte, if it has any.
+    pub async fn append(&self, data: &[u8]) -> Result<Option<u64>> {
+        let mut end = None;
         for part in data.chunks(Settings::default().max_write()) {
-            self.append_before_close(&self.caller, Bytes::copy_from_slice(part)).await?;
+            let (caller, data) = (self.caller.clone(), Bytes::copy_from_slice(part));
+            if let Done::EndsAt(at) = self.perform(Op::Append { opening: self.opening, caller, data }).await?
+            {
+                end = Some(at);
+            }
         }
-        Ok(())
-    }
-
-    /// One such append, with no copy, by a writer that is sure to close the file.
-    pub async fn append_before_close(&self, writer: &Caller, data: Bytes) -> Result<()> {
-        self.run(Op::Append { opening: self.opening, caller: writer.clone(), data, may_be_buffered: true })
-            .await
-    }
-
-    /// The offset after the last byte that this opening has appended. Only a commit tells that.
-    pub async fn end_of_appends(&self) -> Result<Option<u64>> {
-        self.client().perform_if_written(self.handle().ino, Op::Commit { file: self.handle().ino }).await?;
-        Ok(self.client().contents(|contents| contents.end_of_appends(self.opening)))
+        Ok(end)
     }
 
     /// One write of up to 16 MiB, with no copy. Without an offset it appends. `writer` is whoever has the descriptor
@@ -176,7 +160,7 @@ impl File {
         match offset {
             Some(_) => self.run(Op::Write { opening, caller, offset, data }).await,
             // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
-            None => self.run(Op::Append { opening, caller, data, may_be_buffered: false }).await,
+            None => self.run(Op::Append { opening, caller, data }).await,
         }
     }
 

@@ -128,8 +128,6 @@ pub enum Read {
     /// `Core`, with a lease on the file's pages. See [`PageNews`](super::PageNews). With `alone`, other clients' leases are recalled first,
     /// and this one must have none.
     Pages { file: Handle, alone: bool },
-    /// `Core`, once any other client has committed the lines that it has buffered for this log, or has had its time.
-    RecallLog { file: Handle },
     /// `Entry`.
     Parent { dir: Handle },
     /// `Page`. An empty `after` starts at the beginning.
@@ -246,11 +244,6 @@ pub enum Notice {
     Carried {
         ticket: Ticket,
         by: RankId,
-    },
-    /// The lease on this log has ended. Commit its lines, and then [release](super::ClientMachine::release_log) it.
-    LogRecalled {
-        file: rankfs_proto::Ino,
-        why: super::LogRecall,
     },
     /// It follows the notices about the changes that it lists.
     SessionEnded(SessionEnd),

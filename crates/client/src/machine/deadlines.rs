@@ -57,7 +57,7 @@ impl Sent {
 
 impl ClientMachine {
     /// The owner promises to keep each killed caller for as long as it [may still change](Self::may_still_change_for) anything,
-    /// and that no append returns before its commit, but under a lease on its log.
+    /// and that no append returns before its commit.
     pub fn keep_killed_callers(&mut self) {
         self.keeps_killed_callers = true;
     }

@@ -71,7 +71,6 @@ impl ClientMachine {
                 self.session(Handle::ROOT.rank);
             }
         }
-        super::logs::LogLeases::doubt(&mut self.env, id.rank);
         if !new || why != Ending::Closed {
             self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
         }

@@ -11,7 +11,6 @@
 //! | `loans` | what a mount has lent on from the cache to its kernel |
 //! | `watches` | which of a mount's open files the cache shows to be unchanged |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
-//! | `logs` | leases under which appends are buffered |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
@@ -49,7 +48,6 @@ mod kept_locks;
 mod link;
 mod loans;
 mod locks;
-mod logs;
 mod lulls;
 mod meter;
 mod monitors;
@@ -92,7 +90,6 @@ pub use cache::Receipt;
 pub use call::*;
 pub use loans::Loan;
 pub use locks::{Inquiry, LockNews};
-pub use logs::LogRecall;
 pub use meter::{Pause, Payer};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
@@ -100,11 +97,10 @@ use rankfs_proto::{
     level::Misfit,
     machine::{Conn, Effect, Event, Machine},
     ops::{Change, ProgramUse},
-    session::{RequestId, ToClient},
+    session::{RequestId, ToClient, ToRank},
     time::CACHE_LEASE,
     token::OpenToken,
 };
-pub(crate) use recent::Recent;
 use rustc_hash::FxHashMap;
 pub use watches::WatchReview;
 
@@ -562,7 +558,8 @@ impl ClientMachine {
             ToClient::RecallRanges(file, recall) => self.on_recall(rank, file, Some(recall)),
             ToClient::Passed(file, no) => _ = self.env.pages.passed.insert((file, rank, no)),
             ToClient::PassedAreGone(file, no) => _ = self.env.pages.passed.remove(&(file, rank, no)),
-            ToClient::RecallLog { file, is_moving } => self.on_log_recall(rank, file, is_moving),
+            // A process of 0.3.0 that this one has replaced had the lease, and has committed its lines.
+            ToClient::RecallLog { file, .. } => self.tell_lessor(rank, ToRank::ReleaseLog(file)),
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),

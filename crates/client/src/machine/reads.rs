@@ -59,7 +59,6 @@ impl OpenRead {
             }
             Read::GetAttr { node } | Read::Core { node } => (node, Query::GetAttr { node: node.ino, counts }),
             Read::Pages { file, alone } => (file, Query::Pages { file: file.ino, alone }),
-            Read::RecallLog { file } => (file, Query::RecallLog { file: file.ino }),
             Read::Parent { dir } => (dir, Query::Parent { dir: dir.ino }),
             Read::List { dir, after, limit, attrs } => {
                 (dir, Query::List { dir: dir.ino, after, limit, attrs })
@@ -92,7 +91,7 @@ impl OpenRead {
         let core = node.core.value.clone();
         Ok(match self.read {
             Read::Step { .. } => Value::Step(Step { entry: Entry { handle, kind: core.kind }, core }),
-            Read::Core { .. } | Read::Pages { .. } | Read::RecallLog { .. } => Value::Core(core),
+            Read::Core { .. } | Read::Pages { .. } => Value::Core(core),
             _ => Value::Attr(attr(handle, node).ok_or(Errno::Io)?),
         })
     }

@@ -6,7 +6,7 @@ use std::mem;
 use rankfs_proto::Ino;
 use rustc_hash::FxHashMap;
 
-pub(crate) struct Recent<V> {
+pub(super) struct Recent<V> {
     /// How many inodes each of the two generations holds.
     generation: usize,
     newer: FxHashMap<Ino, V>,

@@ -250,7 +250,6 @@ impl Session {
             self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
         PageLeases::rejoin(env, self.id.rank, &self.link, tokens);
-        super::logs::LogLeases::rejoin(env, self.id.rank, &self.link, tokens);
         self.link.send(ToRank::Ready, env);
         self.take_back_queries();
         self.deferrals = Deferrals::default();

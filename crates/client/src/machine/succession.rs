@@ -104,7 +104,7 @@ impl ClientMachine {
             // The successor has its own.
             config: _, now: _, wake: _, rng: _, out: _, notices: _, waits: _, spares: _, job_names: _, sync_habit: _,
             // These last only for one connection.
-            logs: _, has_heard_of_limits: _, delayed: _, delayed_until: _,
+            has_heard_of_limits: _, delayed: _, delayed_until: _,
             // There are none at rest.
             kept: _, last_chance: _,
         } = env;

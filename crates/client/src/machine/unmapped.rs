@@ -71,7 +71,6 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::ListXattrs { node } => node.rank,
             Read::Extents { file, .. }
             | Read::Pages { file, .. }
-            | Read::RecallLog { file }
             | Read::TestLock { file, .. }
             | Read::QueueForLock { file, .. }
             | Read::TestOtherClients { file, .. } => file.rank,

@@ -96,10 +96,7 @@ impl Order {
     }
 
     pub fn appends(&self) -> bool {
-        matches!(
-            self.change,
-            Change::Write { write: Write { kind: WriteKind::Append | WriteKind::AppendAndLease, .. }, .. }
-        )
+        matches!(self.change, Change::Write { write: Write { kind: WriteKind::Append, .. }, .. })
     }
 
     /// Whether it can take a name or bytes away, or replace an attribute.

@@ -11,7 +11,6 @@ mod held_stores;
 mod holes;
 mod judging;
 pub mod locks;
-mod logs;
 mod mappings;
 mod moves;
 mod names;

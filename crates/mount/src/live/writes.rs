@@ -65,8 +65,6 @@ enum Intent {
     AtOffset,
     /// The same, but no `close` may come to commit it.
     AtOffsetWithoutClose,
-    /// An append that is whole, and that a `close` will follow.
-    AppendBeforeClose,
     /// With its call, if that has been looked for and found.
     Append(Option<Transfer>),
     /// It is at the kernel's end, and its flags are unknown.
@@ -152,11 +150,6 @@ impl Call {
             Intent::Append(_) => {
                 return self.buffer(open, None, data).await.map(|()| Placement::Appended { length });
             }
-            Intent::AppendBeforeClose => {
-                let _turn = self.mount.kernel.turn_to_write(open.id).await;
-                open.file.append_before_close(&self.caller, data).await?;
-                return Ok(Placement::Appended { length });
-            }
             Intent::Either => self.write_over_nothing(open, offset, data).await?,
             Intent::AtOffset => self.buffer(open, Some(offset), data).await?,
             Intent::AtOffsetWithoutClose => {
@@ -174,10 +167,7 @@ impl Call {
             return Intent::AtOffset;
         }
         if has_flag {
-            let is_whole_at_the_end = !may_be_cut(offset, how, data) && self.is_known_to_end_at(open, offset);
-            if (is_whole_at_the_end && open.awaits_a_close()) || self.is_a_whole_write(how, data).await {
-                return Intent::AppendBeforeClose;
-            } else if is_whole_at_the_end {
+            if !may_be_cut(offset, how, data) && self.is_known_to_end_at(open, offset) {
                 return Intent::Append(None);
             }
         } else if self.is_surely_plain(how).await {
@@ -210,16 +200,6 @@ impl Call {
         let node = open.file.handle();
         matches!(self.mount.client.cached(&self.caller, &Read::Core { node }), Some(Ok(Value::Core(core)))
             if self.mount.files.core_with_own_writes(node.ino, core.clone()).size == offset)
-    }
-
-    /// Whether the request is all of a call that has no flags.
-    async fn is_a_whole_write(&self, how: How, data: &[u8]) -> bool {
-        let is_whole = |call: SystemCall| match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => call.arguments[2] == data.len() as u64,
-            _ => call.writes_plainly() && !how.is_cached && data.len() < SHORTEST_CUT_PART,
-        };
-        // With `O_DIRECT`, the request may be a ring's all the same.
-        !how.is_direct && SystemCall::of_writer(self.pid).await.is_ok_and(is_whole)
     }
 
     /// Every write that lengthens a file gets here, and this look mostly needs no other thread.

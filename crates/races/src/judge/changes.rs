@@ -63,11 +63,6 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
         first(Effect::Write, 0..first_size, FILLING),
         first(Effect::Truncation, first_size..u64::MAX, 0),
     ];
-    // A node may buffer its appends until the other has opened the log.
-    let shared_at = [0, 1].map(|node| {
-        let others = events.iter().filter(|it| it.node != node && matches!(it.call, Call::Append { .. }));
-        others.map(|it| it.end).min().unwrap_or(Time::MAX)
-    });
     let mut unpublished: HashMap<usize, Vec<usize>> = HashMap::new();
     for (index, (event, &view)) in events.iter().zip(views).enumerate() {
         let waiting = unpublished.entry(event.worker).or_default();
@@ -75,8 +70,8 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
             Call::Write { range, value } => (Effect::Write, range, value, false),
             Call::Store { range, value, bus_error_at: None } => (Effect::Store, range, value, false),
             Call::Store { range, value, .. } => (Effect::Uncertain, range, value, false),
-            Call::Append { at: Some(at), length, value } => (Effect::Write, at..at + length, value, false),
-            Call::Append { value, .. } => (Effect::Uncertain, 0..u64::MAX, value, false),
+            Call::Append { at: Some(at), length, value } => (Effect::Write, at..at + length, value, true),
+            Call::Append { value, .. } => (Effect::Uncertain, 0..u64::MAX, value, true),
             Call::Truncate { size } => (Effect::Truncation, size..u64::MAX, 0, true),
             Call::Stat { size } => (Effect::Sighting, size..size, 0, true),
             call => {
@@ -92,7 +87,7 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
                     .extract_if(.., |&mut change| publishes(changes[change].effect))
                     .collect::<Vec<_>>()
                 {
-                    changes[change].published = time.min(changes[change].published);
+                    changes[change].published = time;
                 }
                 continue;
             }
@@ -100,11 +95,7 @@ pub fn of(events: &[Event], views: &[View], first_size: u64) -> Vec<Change> {
         if !is_published {
             waiting.push(changes.len());
         }
-        let published = match event.call {
-            Call::Append { .. } => event.end.max(shared_at[event.node]),
-            _ if is_published => event.end,
-            _ => Time::MAX,
-        };
+        let published = if is_published { event.end } else { Time::MAX };
         changes.push(Change {
             event: Some(index),
             effect,

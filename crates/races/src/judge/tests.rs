@@ -141,18 +141,6 @@ fn a_truncation_that_was_seen_cannot_strike_again() {
 }
 
 #[test]
-fn an_append_is_seen_once_it_is_synced_or_its_log_is_shared() {
-    let found = |first: usize, then: Call| {
-        let calls = vec![append(first, 0), append(2, 0), (2, then), (3, Call::Stat { size: SIZE + 4 })];
-        let last = [(FILLING, SIZE), (value_of(first, 0), 4), (value_of(2, 0), 4)];
-        kinds_of(&history(calls, &last), Promise::default())
-    };
-    assert_eq!(found(0, Call::Open), []);
-    assert_eq!(found(0, Call::Fsync), [Kind::TooShort]);
-    assert_eq!(found(1, Call::Open), [Kind::TooShort]);
-}
-
-#[test]
 fn appends_are_there_once_whole_and_in_turn() {
     let found = |log: &[(u8, u64)]| {
         kinds_of(

@@ -147,7 +147,6 @@ impl History {
                 self.records[ticket as CallId].carriers.push(by);
                 return None;
             }
-            Notice::LogRecalled { .. } => return None,
             Notice::SessionEnded(end) => {
                 self.end_session(client, &end);
                 return None;

@@ -178,10 +178,9 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
         (Read::GetAttr { node }, Value::Attr(attr)) if node.ino == attr.handle.ino => {
             return halves(&attr).into();
         }
-        (
-            Read::Core { node } | Read::Pages { file: node, .. } | Read::RecallLog { file: node },
-            Value::Core(core),
-        ) => Fact::Core(node.ino, core),
+        (Read::Core { node } | Read::Pages { file: node, .. }, Value::Core(core)) => {
+            Fact::Core(node.ino, core)
+        }
         (Read::Parent { dir }, Value::Entry(parent)) => Fact::Parent { dir: dir.ino, is: parent.handle.ino },
         (Read::List { dir, after, .. }, Value::Page(page)) => {
             facts.extend(page.entries.iter().filter_map(|listed| listed.attr.as_ref()).flat_map(halves));
@@ -224,10 +223,9 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         Read::Step { dir, name } | Read::Lookup { dir, name } => {
             Query::Lookup { dir: dir.ino, name, counts: false }
         }
-        Read::GetAttr { node }
-        | Read::Core { node }
-        | Read::Pages { file: node, .. }
-        | Read::RecallLog { file: node } => Query::GetAttr { node: node.ino, counts: false },
+        Read::GetAttr { node } | Read::Core { node } | Read::Pages { file: node, .. } => {
+            Query::GetAttr { node: node.ino, counts: false }
+        }
         Read::Parent { dir } => Query::Parent { dir: dir.ino },
         Read::List { dir, after, limit, attrs } => Query::List { dir: dir.ino, after, limit, attrs },
         Read::ReadLink { node } => Query::ReadLink { node: node.ino },

@@ -183,14 +183,6 @@ impl Clients {
         self.openings.len() - 1
     }
 
-    /// As if the client had just made the file. From then on, all appends are a mount's, and so buffered only under a lease.
-    pub fn note_made(&mut self, cluster: &mut Cluster, client: ClientId, node: Handle) {
-        let found = cluster.by(client).read(rankfs_client::Read::GetAttr { node });
-        let Ok(Value::Attr(attr)) = found else { panic!("{found:?}") };
-        self.with(cluster, client, |contents, _, now| contents.note_made(now.instant, attr));
-        self.record.leases_logs = true;
-    }
-
     /// That check has succeeded.
     pub fn confirm_open(&mut self, cluster: &mut Cluster, opening: usize) {
         let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
@@ -265,8 +257,8 @@ impl Clients {
         match *action {
             Action::Write { stamp, offset, length, appends } => {
                 let data = (0..length).map(|at| record::byte(stamp, offset.unwrap_or(0) + at)).collect();
-                if appends && self.record.leases_logs {
-                    return Op::Append { opening, caller, data, may_be_buffered: true };
+                if appends && self.record.commits_appends {
+                    return Op::Append { opening, caller, data };
                 }
                 Op::Write { opening, caller, offset: offset.filter(|_| !appends), data }
             }
@@ -477,7 +469,7 @@ impl Clients {
                 end.changes.iter_mut().for_each(|casualty| _ = translate(&mut casualty.ticket));
                 true
             }
-            Notice::Stopped | Notice::LogRecalled { .. } => true,
+            Notice::Stopped => true,
         };
         if is_for_contents {
             self.client(id).input(cluster, id, |contents, machine, _| contents.on_notice(machine, &notice));

@@ -43,9 +43,7 @@ pub fn run(seed: u64, jobs: Jobs, trace: Trace) -> Cluster {
     let administrator = cluster.add_client(0);
     let mut clients = Clients::start(&mut cluster, &plan, &mut dice);
     let mut files = Files::make(&mut cluster, &clients.ids().collect::<Vec<_>>(), are_own_logs, &mut dice);
-    if are_own_logs {
-        files.all.iter().for_each(|file| clients.note_made(&mut cluster, file.maker, file.handle));
-    }
+    clients.record.commits_appends = are_own_logs;
     let mut workload = Workload::new(&plan, &clients, &mut files, dice.fork());
     let mut upheavals = Upheavals::new(administrator, dice.fork());
     let mut storm = Storm::new(&cluster, &plan, dice.fork(), Vec::new());

@@ -91,8 +91,8 @@ pub struct Record {
     pub refusals: Vec<(ClientId, Range<Tick>)>,
     /// When the data pool first had too little room for new writes, so that a rank may say so.
     pub first_full: Option<Tick>,
-    /// Appends are buffered only under a lease. So a killed job's may be dropped, and never follow its rerun's.
-    pub leases_logs: bool,
+    /// Each append is committed before it returns, as a mount's are. So a killed job's never follows its rerun's.
+    pub commits_appends: bool,
     pub losses: Vec<Loss>,
     /// When a client gave up bytes of a file. That only dates a loss: it takes a trouble to excuse one.
     pub discards: Vec<(ClientId, Ino, Tick)>,
@@ -224,7 +224,7 @@ impl Record {
         let writes = self
             .calls
             .iter()
-            .filter(|call| (call.succeeded() || self.leases_logs) && call.began < fsync.ended);
+            .filter(|call| (call.succeeded() || self.commits_appends) && call.began < fsync.ended);
         let mut writes = writes.map(|write| (write, &self.openings[write.opening]));
         writes.any(|(write, by)| {
             // An `fsync` that failed while the bytes were only held has not told of their loss.

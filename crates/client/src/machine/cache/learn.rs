@@ -36,12 +36,9 @@ impl Table {
                     intake.node(entry.handle.ino, node);
                 }
             }
-            (
-                Query::GetAttr { node: ino, .. }
-                | Query::Pages { file: ino, .. }
-                | Query::RecallLog { file: ino },
-                Answer::Node(node),
-            ) => intake.node(*ino, node),
+            (Query::GetAttr { node: ino, .. } | Query::Pages { file: ino, .. }, Answer::Node(node)) => {
+                intake.node(*ino, node)
+            }
             (Query::Extents { file, .. }, Answer::Extents { core, .. }) => intake.leased_core(*file, core),
             (Query::List { dir, after, .. }, Answer::Page { entries, next }) => {
                 if after.is_empty() && next.is_none() {

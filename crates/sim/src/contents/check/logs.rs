@@ -2,7 +2,7 @@
 
 use super::{Change, Sight};
 use crate::{
-    contents::record::{Action, Call, NEVER, Record, Stamp, byte, stamp_of},
+    contents::record::{Action, NEVER, Record, Stamp, byte, stamp_of},
     promise,
 };
 
@@ -27,16 +27,6 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
             entries.push(Entry { change, stamp, length: length as usize, seen: None });
         }
     }
-    // Another client may have changed the file while a line was still buffered whose job was killed, or left with an error.
-    let may_be_overtaken = |&Entry { change, seen, .. }: &Entry<'_>| {
-        let is_rival =
-            |other: &Change<'_>| other.client != change.client && other.call.ended > change.call.began;
-        let was_told = |call: &Call| {
-            call.opening == change.call.opening && call.failed() && call.began > change.call.began
-        };
-        let has_left_it = change.is_late() || (change.flushed == NEVER && record.calls.iter().any(was_told));
-        record.leases_logs && has_left_it && seen.is_none() && changes.iter().any(is_rival)
-    };
     for sight in sights {
         let complain = |what: &str, changes: &[&Change<'_>]| {
             let calls = changes.iter().map(|change| format!("\n  {}", record.describe(change.call)));
@@ -48,11 +38,9 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
         let rotations: Vec<_> = changes.iter().filter(is_rotation).collect();
         if let Action::Stat(size) = sight.call.action {
             let possible = entries.iter().filter(|entry| entry.change.call.began < sight.call.ended);
-            let owed = possible.clone().filter(|entry| {
-                rotations.is_empty()
-                    && entry.change.is_owed_to(sight, entry.seen())
-                    && !may_be_overtaken(entry)
-            });
+            let owed = possible
+                .clone()
+                .filter(|entry| rotations.is_empty() && entry.change.is_owed_to(sight, entry.seen()));
             let length = |entry: &Entry<'_>| entry.length as u64;
             let (least, most) =
                 (base + owed.map(length).sum::<u64>(), base + possible.map(length).sum::<u64>());
@@ -85,9 +73,9 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
                 complain("a record has moved", &[change])
             );
             for before in shown.iter().map(|&before| entries[before].change) {
-                // Without leases, a killed job's record goes wherever the end is when it arrives.
-                let is_late = change.is_late() && before.client != change.client && !record.leases_logs;
-                let follows_a_rerun = record.leases_logs && change.killed < before.call.began;
+                // If it was buffered, a killed job's record goes wherever the end is when it arrives.
+                let is_late = change.is_late() && before.client != change.client && !record.commits_appends;
+                let follows_a_rerun = record.commits_appends && change.killed < before.call.began;
                 let is_out_of_order = (change.precedes(before, entry.seen()) && !is_late) || follows_a_rerun;
                 promise!(
                     !is_out_of_order,
@@ -111,8 +99,7 @@ pub fn check(record: &Record, base: u64, changes: &[Change<'_>], sights: &[Sight
         for (index, entry) in
             entries.iter().enumerate().filter(|(_, entry)| entry.change.is_owed_to(sight, entry.seen()))
         {
-            let may_be_dropped =
-                rotations.iter().any(|cut| !cut.precedes(entry.change, NEVER)) || may_be_overtaken(entry);
+            let may_be_dropped = rotations.iter().any(|cut| !cut.precedes(entry.change, NEVER));
             promise!(
                 shown.contains(&index) || may_be_dropped,
                 "{}",
