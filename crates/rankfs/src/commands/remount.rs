@@ -29,7 +29,10 @@ pub fn run(path: &Path, options: &[String]) -> Result<()> {
     let mut flags = vec!["remount", "nodev", "nosuid"];
     flags.extend(present.split(',').filter(|it| SHARED_WITH_THE_KERNEL.contains(it)));
     for option in options.iter().map(String::as_str).filter(|&it| it != "remount") {
-        if THE_KERNELS.contains(&option) {
+        // mount(8) adds it to any line that lacks `ro`, also to that of a mount which can never be written.
+        if option == "rw" && !can_change && !listed.is_empty() && !listed.split(',').any(|it| it == "ro") {
+            continue;
+        } else if THE_KERNELS.contains(&option) {
             ensure!(
                 can_change || present.split(',').any(|it| it == option),
                 "only a mount of the type fuseblk.rankfs can be made {option} by a remount: unmount {} and mount it again",
