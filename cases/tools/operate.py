@@ -189,8 +189,11 @@ def set_clock(cluster, year):
 
 @case("I2")
 def chaos_cannot_move_a_servers_clock(cluster, a, b):
-    """`rankfs chaos` moves wall clocks with libfaketime. A server that is started so, and set to 2100, should stamp files with 2100."""
+    """`rankfs chaos` moves wall clocks with libfaketime. Daemons that are started so, and set to 2100, should stamp files with 2100."""
     status, before = cluster.status(), own_clock(cluster)
+    for monitor in status["monitors"]:
+        os.kill(monitor["pid"], signal.SIGKILL), time.sleep(0.5)
+        daemon(cluster, "mon", "--name", monitor["name"], before=before), time.sleep(2)
     for server in status["standbys"] + status["ranks"]:
         again(cluster, server, before=before)
     set_clock(cluster, 2100), (a / "d").mkdir()

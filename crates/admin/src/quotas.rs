@@ -13,10 +13,11 @@ use futures::future::try_join_all;
 use rankfs_client::{Client, Paths};
 use rankfs_proto::{
     Errno, Handle, RankId,
+    level::Newest,
     ops::{Answer, Change, Query},
     quota::{
-        Account, Amount, CountStage, MAX_ACCOUNTS, MAX_TREES, Owner, Quota, QuotaAnswer, QuotaLimits,
-        QuotaRequest, TreeId,
+        Account, Amount, CountStage, LimitsSwap, MAX_ACCOUNTS, MAX_TREES, Owner, Quota, QuotaAnswer,
+        QuotaLimits, QuotaRequest, TreeId,
     },
 };
 use tokio::time::sleep;
@@ -26,12 +27,28 @@ use crate::subtree::directory;
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than a takeover, and than a new holder of rank 0 waits for the others.
 const PATIENCE: Duration = Duration::from_secs(5);
-const RACED: &str = "another command has just removed this quota, or begun to count it again";
+/// Each try that fails has lost to another command, which has then ended.
+const TRIES: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another command has just changed this quota, or begun to count it again")]
+struct Raced;
+
+/// Starts over whenever another command has come between two of its steps.
+async fn in_turn<T>(steps: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 1..TRIES {
+        match steps().await {
+            Err(error) if error.is::<Raced>() => sleep(POLL_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+    steps().await
+}
 
 async fn ask(client: &Client, rank: RankId, request: QuotaRequest) -> Result<QuotaAnswer> {
     match client.query(rank, Query::ManageQuotas(request.into())).await? {
         Answer::Quota(answer) => Ok(answer),
-        Answer::Error(Errno::Again) => bail!(RACED),
+        Answer::Error(Errno::Again) => bail!(Raced),
         Answer::Error(Errno::TooBig) => {
             bail!("there can be {MAX_ACCOUNTS} quotas at most, on {MAX_TREES} trees")
         }
@@ -101,13 +118,10 @@ async fn accounts_below(paths: &Paths, top: Handle) -> Result<Vec<Quota>> {
 }
 
 async fn mark(paths: &Paths, dir: Handle, tree: Option<TreeId>) -> Result<()> {
-    Ok(paths
-        .client()
-        .change(paths.caller(), Change::QuotaTop { dir, tree })
-        .await?
-        .done()?
-        .into_safe()
-        .await?)
+    match paths.client().change(paths.caller(), Change::QuotaTop { dir, tree }).await?.done() {
+        Err(error) if error.errno() == Errno::Again => bail!(Raced),
+        marked => Ok(marked?.into_safe().await?),
+    }
 }
 
 /// Gives the tree a new id, unless it is to `keep` one. The ranks then count it.
@@ -116,7 +130,14 @@ async fn open(paths: &Paths, top: Handle, path: &[u8], keep: Option<TreeId>) -> 
     let tree = match keep {
         Some(tree) => tree,
         None => match ask(client, 0, QuotaRequest::Open { top, path: path.clone() }).await? {
-            QuotaAnswer::Opened(tree) => mark(paths, top, Some(tree)).await.map(|()| tree)?,
+            QuotaAnswer::Opened(tree) => {
+                // After a repair that has lost rank 0's ledger, the top may have a higher id that nobody knows.
+                let present = client.core(paths.caller(), top).await?.trees.own();
+                if present > Some(tree) && list(client, present).await?.is_empty() {
+                    mark(paths, top, None).await?;
+                }
+                mark(paths, top, Some(tree)).await.map(|()| tree)?
+            }
             other => return Err(unexpected(other)),
         },
     };
@@ -128,22 +149,28 @@ pub async fn set(
     paths: &Paths,
     path: &[u8],
     owner: Owner,
-    change: impl FnOnce(&mut QuotaLimits),
+    change: impl Fn(&mut QuotaLimits),
 ) -> Result<TreeId> {
     let top = directory(paths, path).await?;
-    let present = accounts_below(paths, top).await?.first().map(|it| it.account.tree);
-    let account = Account { tree: open(paths, top, path, present).await?, owner };
-    let all = list(paths.client(), Some(account.tree)).await?;
-    let mut limits = all.iter().find(|it| it.account == account).and_then(|it| it.limits).unwrap_or_default();
-    change(&mut limits);
-    ask(paths.client(), 0, QuotaRequest::Set { account, limits: Some(limits) }).await.map(|_| account.tree)
+    in_turn(async || {
+        let present = accounts_below(paths, top).await?.first().map(|it| it.account.tree);
+        let account = Account { tree: open(paths, top, path, present).await?, owner };
+        let all = list(paths.client(), Some(account.tree)).await?;
+        let was = all.iter().find(|it| it.account == account).and_then(|it| it.limits);
+        let mut limits = was.unwrap_or_default();
+        change(&mut limits);
+        let swap = Newest::at(paths.client().map().level, LimitsSwap { account, was, limits });
+        let request = swap.map_or(QuotaRequest::Set { account, limits: Some(limits) }, QuotaRequest::Swap);
+        ask(paths.client(), 0, request).await.map(|_| account.tree)
+    })
+    .await
 }
 
 /// Has a tree counted from nothing, as when its first quota was set.
 pub async fn recount(paths: &Paths, path: &[u8]) -> Result<TreeId> {
     let top = directory(paths, path).await?;
     find(paths, path).await?;
-    open(paths, top, path, None).await
+    in_turn(async || open(paths, top, path, None).await).await
 }
 
 /// The quotas of the tree at this path, or of one that had the path and has been deleted. Its own account comes first.
@@ -209,7 +236,7 @@ pub async fn remove(paths: &Paths, path: &[u8], owner: Option<Owner>) -> Result<
 pub async fn await_count(client: &Client, tree: TreeId, mut progress: impl FnMut(Amount)) -> Result<()> {
     loop {
         let whole = match ask(client, 0, QuotaRequest::List { tree: Some(tree), after: None }).await? {
-            QuotaAnswer::Quotas(page) => page.into_iter().next().context(RACED)?,
+            QuotaAnswer::Quotas(page) => page.into_iter().next().context(Raced)?,
             other => return Err(unexpected(other)),
         };
         if whole.tree.stage == CountStage::Counted {

@@ -12,6 +12,7 @@ pub mod file;
 mod lock_set;
 pub mod machine;
 mod paths;
+pub mod placed;
 pub mod revocations;
 pub mod saving;
 pub mod sealing;

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use rankfs_proto::{
-    Identity, Instant, Message, Role,
+    Identity, Instant, Level, Message, Role,
+    cluster_clock::ToldTime,
     control::{Action, AdminRequest, AdminResponse, Control, Lull, MountsBuild, PublicStatus, RankMap},
+    level::Newest,
     machine::{Conn, Effect},
     mark,
 };
@@ -63,6 +65,14 @@ impl Monitor {
                 }
             }
             (Role::Server, Control::Orders(newer)) => self.map_store.hear_of(now, Record::from_orders(newer)),
+            (Role::Server, Control::AskTime(question)) => {
+                // This monitor may have yet to hear that the level has risen.
+                let level = self.map_store.level().unwrap_or(Level::NONE);
+                let told = question.open(level).map(|&asked_at| ToldTime { asked_at, wall: self.wall });
+                if let Some(answer) = told.and_then(|told| Newest::at(level, told)) {
+                    send(out, conn, Control::Time(answer));
+                }
+            }
             (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
             (Role::Client | Role::Admin, Control::FallenBack(it)) => self.waits.hear_of_fallback(conn, it),
             (Role::Client | Role::Admin, Control::Mounted(it)) => self.enrol(conn, it, true),

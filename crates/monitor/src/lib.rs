@@ -288,6 +288,7 @@ impl Machine for Monitor {
     }
 
     fn handle(&mut self, now: Now, event: Event<Done>, out: &mut Out) {
+        self.wall = now.wall;
         match event {
             Event::Accepted { conn, peer } => self.accept(conn, peer, out),
             Event::Message { conn, message } => self.receive(now.instant, conn, message, out),

@@ -8,7 +8,7 @@ mod driver;
 mod transport;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
-pub use credential::{Authority, Credential, CredentialError, DAY, Issued};
+pub use credential::{Authority, Credential, CredentialError, DAY, Issued, check_credential_name};
 pub use driver::{
     Driver, Threads, await_here, prepare_caller, run_ahead_of_other_threads, spin_as_a_server,
     spin_before_sleeping, start_threads_for_jobs, start_threads_for_replay,

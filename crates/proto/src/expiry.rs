@@ -4,11 +4,20 @@
 //! An import has a file replaced in the same way, since it too must not take one that is in use.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Errno, Handle, Ino, Name, Timestamp};
 
 /// The most names in a [`Batch`].
 pub const MAX_BATCH: usize = 8 << 10;
+
+/// A directory's path from the root has a slash before each name, so the root's is empty.
+pub fn digest_of_path(path: &[u8]) -> u64 {
+    xxh3_64(path)
+}
+
+/// A replacement has this for a digest that its rank is not to compare. Imports of level 2 send no other.
+pub const UNCHECKED: u64 = 0;
 
 /// One name of a file, with what the scan saw.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +41,8 @@ pub struct Doomed {
     pub successor: Option<Box<Successor>>,
 }
 
-/// A file that is renamed over a doomed one. Of all that was seen of that, only its `version` then counts.
+/// A file that is renamed over a doomed one. That one's reads and other names then do not count, so its `state` is a
+/// digest of only what users can set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Successor {
     pub file: Ino,

@@ -66,7 +66,7 @@ impl fmt::Display for Level {
 /// naming the level that is in force: the rank map's, or the lower of that and the connection's.
 ///
 /// It adds no bytes, and is taken off again when the next level comes.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Newest<T>(T);
 
 impl<T> Newest<T> {

@@ -6,6 +6,7 @@ pub mod acl;
 pub mod atime;
 pub mod attr;
 pub mod block;
+pub mod cluster_clock;
 pub mod content;
 pub mod control;
 mod described;

@@ -10,6 +10,7 @@ use crate::{
     atime::ReadNote,
     block::Place,
     content::{Extent, Room},
+    level::Newest,
     lock::{FileLock, WaitMark},
     manage::{Manage, Report},
     quota::{QuotaAnswer, QuotaRequest, TreeId},
@@ -573,6 +574,18 @@ pub enum Expected {
     Nothing,
     /// This inode, with this [`Core::version`] of its contents.
     Node(Ino, u64),
+    /// It is never answered early.
+    InPlace(Newest<InPlace>),
+}
+
+/// For a command that works through a tree, of which users may have moved a part away since it looked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InPlace {
+    pub ino: Ino,
+    /// Of its contents, if those matter.
+    pub version: Option<u64>,
+    /// The [digest](crate::expiry::digest_of_path) of the path that the name's directory must still have.
+    pub dir_path: u64,
 }
 
 impl Expected {

@@ -83,6 +83,8 @@ pub fn die_if_asked(mark: &str) {
 pub enum Breach {
     /// What only the newest level has is sent and stored at the one before.
     NewestTooSoon,
+    /// A machine dates files by its own wall clock, whatever the others' say.
+    OwnWallClock,
     /// A successor does not seal the journal.
     NoFence,
     /// A holder calls changes safe although the fence refused them. That renews no lease, and spoils no journal.

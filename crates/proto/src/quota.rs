@@ -241,6 +241,15 @@ pub enum QuotaRequest {
     },
     /// Takes one step in adding up the rank's rows afresh. Repeat it while the answer is `Verifying`.
     Verify,
+    /// A `Set` that fails with `Again` unless the limits are still those that its command has read.
+    Swap(crate::level::Newest<LimitsSwap>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitsSwap {
+    pub account: Account,
+    pub was: Option<QuotaLimits>,
+    pub limits: QuotaLimits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

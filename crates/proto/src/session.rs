@@ -537,6 +537,8 @@ pub enum ToClient {
     Delayed {
         sessions: u32,
     },
+    /// The holder's wall clock. It answers each hello and each renewal, at once.
+    Time(crate::level::Newest<crate::cluster_clock::ToldTime>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

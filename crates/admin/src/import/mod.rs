@@ -98,7 +98,7 @@ pub async fn import(
         name: name.clone(),
         pinned,
         may_be_in_use,
-        begun: rankfs_net::clock::now().wall,
+        begun: paths.client().wall_time(),
     };
     let (layer, inodes) = select! {
         loaded = load(tree, site, Loader::new(store, rank, layer, Tuning::default())) => loaded?,

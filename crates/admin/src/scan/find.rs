@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rankfs_client::Client;
 use rankfs_namespace::maintenance::Sighting;
-use rankfs_proto::{Core, Counts, Handle, Kind, Name, RankId, Timestamp};
+use rankfs_proto::{Caller, Core, Counts, Handle, Kind, Name, RankId, Timestamp};
 
 use super::{
     Scan, Top, Unapplied,
@@ -68,7 +68,31 @@ pub async fn find(
     .await
 }
 
+/// A purge is refused if this machine's clock is out by more than one part in so many of an age.
+const CLOCK_ERROR_ONE_IN: u32 = 100;
+
 impl Search {
+    /// It goes by the ranks' clock.
+    pub async fn begin(client: &Client, top: Top, filter: Filter) -> Result<Search> {
+        // A rank tells the time to whoever says hello, and nothing may have been asked yet.
+        client.getattr(&Caller::root(), Handle::ROOT).await?;
+        Ok(Search { top, filter, began: client.wall_time() })
+    }
+
+    /// Either side may be the one that is wrong, so neither is trusted with a removal.
+    pub(super) fn refuse_a_wrong_clock(&self, client: &Client) -> Result<()> {
+        let Filter { unused_for, unmodified_for, unchanged_for, .. } = self.filter;
+        let ages =
+            [unused_for, unmodified_for, unchanged_for].into_iter().flatten().filter(|age| !age.is_zero());
+        let Some((error, age)) = client.clock_error().zip(ages.min()) else { return Ok(()) };
+        ensure!(
+            error <= age / CLOCK_ERROR_ONE_IN,
+            "this machine's clock and the ranks' differ by {:.1} s, so no file's age is certain: set the one that is wrong",
+            error.as_secs_f64()
+        );
+        Ok(())
+    }
+
     /// As it is printed.
     pub(super) fn path_of(&self, place: &Sighting) -> Vec<u8> {
         [&self.top.show(&place.path)[..], b"/", &place.name].concat()

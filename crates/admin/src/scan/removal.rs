@@ -62,6 +62,7 @@ pub async fn remove(
     removal: Removal,
     emit: impl Fn(Vec<(Vec<u8>, Fate)>) -> Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
+    removal.search.refuse_a_wrong_clock(client)?;
     with_scan(client, Unapplied::Apply, move |scan| {
         let backlogs = removal.propose(scan)?;
         scan.announce("removing", backlogs.values().map(|backlog| backlog.names).sum());
@@ -154,12 +155,16 @@ impl Removal {
                 id: rand::random(),
                 names,
                 scanned_at: self.search.began,
-                sent_at: rankfs_net::clock::now().wall,
+                sent_at: client.wall_time(),
                 unused_since: self.search.unused_since(),
                 per_second: self.per_second,
             };
             let fates = expire(&mut ranks, rank, &former.into_iter().flatten().collect(), batch)
                 .with_context(|| format!("the removals at rank {rank} have stopped"))?;
+            anyhow::ensure!(
+                !fates.contains(&Fate::Refused(Errno::Invalid)),
+                "rank {rank} has refused the removals, since this machine's clock is far ahead of its own: set the one that is wrong"
+            );
             scan.progress.inc(paths.len() as u64);
             let no_room = Fate::Refused(Errno::NoSpace);
             let has_room = !fates.contains(&no_room);

@@ -494,6 +494,17 @@ impl Client {
         self.0.driver.read(|shell, _| shell.machine.map().clone())
     }
 
+    /// The time by which the cluster dates files. Until a rank has answered, it is this machine's.
+    pub fn wall_time(&self) -> rankfs_proto::Timestamp {
+        self.0.driver.read(|shell, now| shell.machine.wall_clock().correct(now).wall)
+    }
+
+    /// How far this machine's wall clock is from that, if a rank has said.
+    pub fn clock_error(&self) -> Option<Duration> {
+        let error = self.0.driver.read(|shell, now| shell.machine.wall_clock().error(now))?;
+        Some(Duration::from_nanos(error.unsigned_abs()))
+    }
+
     /// Where the cluster keeps its objects. Only an administrator may open the metadata pool.
     pub fn pools(&self) -> &Pools {
         &self.0.cluster.pools
@@ -550,6 +561,7 @@ impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
             let must_poll = client.driver.read(|shell, now| {
+                let now = shell.machine.wall_clock().correct(now);
                 shell.machine.note_use(now.wall, self.ino);
                 (self.release)(&mut shell.machine, self.ino)
             });

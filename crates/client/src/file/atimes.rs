@@ -160,7 +160,7 @@ impl Files {
     /// The kernel may have served reads until now, and the times may have been set back since the last that was seen.
     pub(super) fn note_last_close(&self, node: Handle, was_open_for: Duration) {
         if was_open_for > CLOSES_WITHIN {
-            let now = rankfs_net::clock::now().wall;
+            let now = self.0.client.wall_time();
             let at = Timestamp { seconds: now.seconds - CLOSES_WITHIN.as_secs() as i64, ..now };
             match self.cached_counts(node) {
                 Some(counts) if counts.ctime < at => self.note_if_due(node, at, Some(counts), None),
@@ -198,7 +198,7 @@ impl Files {
     fn note(&self, node: Handle, opener: Option<u32>) {
         self.runtime();
         let counts = self.cached_counts(node);
-        self.note_if_due(node, rankfs_net::clock::now().wall, counts, opener);
+        self.note_if_due(node, self.0.client.wall_time(), counts, opener);
     }
 
     fn note_if_due(&self, node: Handle, at: Timestamp, counts: Option<Counts>, opener: Option<u32>) {

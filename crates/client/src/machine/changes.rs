@@ -61,7 +61,7 @@ impl ClientMachine {
         let mut look_up = |dir: &Handle, name, expected| match expected {
             Expected::Node(ino, _) => Some(ino),
             Expected::Nothing => None,
-            Expected::Anything => {
+            Expected::Anything | Expected::InPlace(_) => {
                 let session = self.sessions.get_mut(&self.routes.rank_of(*dir))?;
                 Some(session.cache.entry(dir.ino, name)??.handle.ino)
             }

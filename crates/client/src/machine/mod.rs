@@ -93,6 +93,7 @@ pub use locks::{Inquiry, LockNews};
 pub use meter::{Pause, Payer};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
+    cluster_clock::ClusterClock,
     control::{Control, RankMap},
     level::Misfit,
     machine::{Conn, Effect, Event, Machine},
@@ -172,6 +173,7 @@ pub struct ClientMachine {
     /// Why every call fails, for good: the credential has been revoked, or the file system restored.
     shut_out: Option<Error>,
     misfit: Option<Misfit>,
+    wall_clock: ClusterClock,
     stop: Option<Stop>,
     unmapped: Vec<Unmapped>,
 }
@@ -209,6 +211,7 @@ impl ClientMachine {
             life: Life::Open,
             shut_out: None,
             misfit: None,
+            wall_clock: ClusterClock::default(),
             stop: None,
             unmapped: Vec::new(),
         }
@@ -527,6 +530,11 @@ impl ClientMachine {
                 self.on_reply(rank, id, outcome, early, hurried);
                 self.trim_cache();
             }
+            ToClient::Time(told) => {
+                // The ranks have one time between them, so they count as one source.
+                let told = told.open(env.config.level);
+                told.into_iter().for_each(|&told| self.wall_clock.hear(env.now, 0, told, 1))
+            }
             ToClient::Clock(clock) => session.link.on_clock(clock, env),
             ToClient::StillWanted { id, question, clock } => {
                 session.link.on_clock(clock, env);
@@ -683,6 +691,13 @@ impl ClientMachine {
 
     fn ranks(&self) -> Vec<RankId> {
         self.sessions.keys().copied().collect()
+    }
+}
+
+impl ClientMachine {
+    /// Whatever dates a file, or is compared with a file's times, goes by this.
+    pub fn wall_clock(&mut self) -> &mut ClusterClock {
+        &mut self.wall_clock
     }
 }
 

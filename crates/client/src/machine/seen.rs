@@ -61,7 +61,7 @@ impl Seen {
             | SizeUnleased(_)
             | PagesRefused(_) => {}
             Outline { .. } | Candidates(_) | Census(_) | WriterCensus(_) | MoreWriters { .. } => {}
-            Clock(_) | StillWanted { .. } => {}
+            Clock(_) | Time(_) | StillWanted { .. } => {}
             LockWanted { .. }
             | LockAwaited { .. }
             | LockFree { .. }

@@ -7,6 +7,7 @@
 
 use rankfs_proto::{
     Epoch, Ino, Instant, RankId,
+    cluster_clock::ClusterClock,
     session::{RequestId, SessionToken},
     token::OpenToken,
 };
@@ -35,6 +36,8 @@ pub struct SavedMachine {
     #[serde(with = "wire")]
     tokens: Vec<OpenToken>,
     moves: Vec<(Ino, RankId)>,
+    #[serde(default)]
+    wall_clock: ClusterClock,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,7 +81,7 @@ impl ClientMachine {
     pub fn save(&self) -> SavedMachine {
         #[rustfmt::skip]
         let ClientMachine {
-            env, routes, tokens, sessions, locks, censuses,
+            env, routes, tokens, sessions, locks, censuses, wall_clock,
             // The successor has its own.
             monitors: _, appeals: _, keeps_killed_callers: _, misfit: _,
             // Its owner holds, lends and watches anew.
@@ -120,6 +123,7 @@ impl ClientMachine {
             seen: seen.clone(),
             tokens: tokens.all(),
             moves: routes.moves(),
+            wall_clock: wall_clock.clone(),
         }
     }
 
@@ -137,6 +141,7 @@ impl ClientMachine {
             seen,
             tokens,
             moves,
+            wall_clock,
         } = saved;
         assert!(self.sessions.is_empty(), "a successor must not have had sessions of its own");
         let env = &mut self.env;
@@ -144,6 +149,7 @@ impl ClientMachine {
         env.stats.evictions = evictions;
         env.programs.resume(programs);
         env.pages.resume(pages);
+        self.wall_clock = wall_clock;
         self.locks.resume(locks);
         self.censuses.resume(uses);
         tokens.into_iter().for_each(|token| self.tokens.learn(token));

@@ -7,7 +7,6 @@
 
 use rankfs_client::file::{Access, File};
 use rankfs_fuse::INodeNo;
-use rankfs_net::clock;
 use rankfs_proto::{
     Attr, Counts, Timestamp,
     atime::{A_DAY, ReadNote},
@@ -38,7 +37,7 @@ impl Call {
         if counts.is_none() && kernel.last_counts(id).links <= 1 {
             counts = client.getattr(&self.caller, file.handle()).await.ok().map(|attr| attr.counts);
         }
-        let read = ReadNote::new(file.handle().ino, clock::now().wall, None);
+        let read = ReadNote::new(file.handle().ino, client.wall_time(), None);
         !is_recent(kernel.last_read(id), counts, read.at) && counts.is_none_or(|counts| read.is_due(&counts))
     }
 
@@ -46,14 +45,14 @@ impl Call {
     pub(super) async fn count_unseen_reads(&self, open: &OpenFile) {
         if self.mount.kernel.may_have_pages(open.id) {
             open.file.note_opened_to_read(self.pid);
-            self.mount.kernel.set_last_read(open.id, Some(clock::now().wall));
+            self.mount.kernel.set_last_read(open.id, Some(self.mount.client.wall_time()));
             self.await_urgent_note(open).await;
         }
     }
 
     pub(super) async fn note_read(&self, open: &OpenFile) {
         if open.file.note_first_read() {
-            self.mount.kernel.set_last_read(open.id, Some(clock::now().wall));
+            self.mount.kernel.set_last_read(open.id, Some(self.mount.client.wall_time()));
         }
         self.await_urgent_note(open).await;
     }

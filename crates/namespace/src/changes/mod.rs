@@ -20,13 +20,13 @@ mod xattr;
 use rankfs_proto::{
     Caller, Errno, Ino,
     block::Place,
-    ops::{Change, Expected, Outcome},
+    ops::{Change, Expected, InPlace, Outcome},
 };
 
 use crate::{
     rows::SessionNo,
     stop::{Step, require},
-    view::{Node, View},
+    view::{Node, View, shadows},
 };
 pub use lock::require_locks;
 pub(crate) use rename::replace;
@@ -72,4 +72,16 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
 /// To be returned last. Any other refusal is true of whatever has the name, and spares the client a second try.
 fn check_expected(expected: Expected, found: Option<&Node>) -> Step<()> {
     require(expected.is_met_by(found.map(|node| (node.ino, node.core()))), Errno::Again)
+}
+
+/// It comes first, since nothing else is to be said of a name that is not the one which was meant.
+fn check_place(view: &mut View, expected: Expected, dir: &Node, found: Option<&Node>) -> Step<Expected> {
+    let Expected::InPlace(place) = expected else { return Ok(expected) };
+    // A replay could find the directory moved.
+    view.plan.safe_only = true;
+    let &InPlace { ino, version, dir_path } = place.open(view.map.level).ok_or(Errno::Invalid)?;
+    let is_as_found =
+        found.is_some_and(|it| it.ino == ino && version.is_none_or(|was| was == it.core().version));
+    require(is_as_found && shadows::has_path(view, dir.handle(), dir_path)?, Errno::Again)?;
+    Ok(Expected::Anything)
 }

@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{Expected, NewNode, Outcome, RenameMode},
 };
 
-use super::{Author, check_expected, link::mark_if_planted, make, rmdir::remove_empty};
+use super::{Author, check_expected, check_place, link::mark_if_planted, make, rmdir::remove_empty};
 use crate::{
     rows::Key,
     stop::{Step, Stop, require},
@@ -33,6 +33,10 @@ pub fn rename(
     to.check_search(caller, to_name)?;
     let mut source = view.child(&from, from_name)?.ok_or(Errno::NotFound)?;
     let mut target = view.child(&to, to_name)?;
+    let expected = [
+        check_place(view, expected[0], &from, Some(&source))?,
+        check_place(view, expected[1], &to, target.as_ref())?,
+    ];
     let as_expected =
         check_expected(expected[0], Some(&source)).and(check_expected(expected[1], target.as_ref()));
     let exchange = mode == RenameMode::Exchange;

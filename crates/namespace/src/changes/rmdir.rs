@@ -5,7 +5,7 @@ use rankfs_proto::{
     ops::{Expected, Outcome},
 };
 
-use super::check_expected;
+use super::{check_expected, check_place};
 use crate::{
     stop::{Step, require},
     view::{Node, View},
@@ -15,6 +15,7 @@ pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected: 
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     let victim = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
+    let expected = check_place(view, expected, &dir, Some(&victim))?;
     dir.check_remove(caller, &victim)?;
     let as_expected = check_expected(expected, Some(&victim));
 

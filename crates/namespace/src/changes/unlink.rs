@@ -5,7 +5,7 @@ use rankfs_proto::{
     ops::{Expected, Outcome},
 };
 
-use super::check_expected;
+use super::{check_expected, check_place};
 use crate::{
     stop::{Step, require},
     view::View,
@@ -15,6 +15,7 @@ pub fn unlink(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected:
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     let file = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
+    let expected = check_place(view, expected, &dir, Some(&file))?;
     dir.check_remove(caller, &file)?;
     require(!file.is_directory(), Errno::IsDirectory)?;
 

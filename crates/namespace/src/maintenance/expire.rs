@@ -3,17 +3,17 @@
 //! It runs at the file's rank, which alone knows whether the file is open. The directory may be on another.
 
 use rankfs_proto::{
-    Counts, Errno, Handle, Ino, Kind, Name, Resource, Timestamp,
+    Core, Counts, Errno, Handle, Ino, Kind, Name, Resource, Timestamp,
     atime::a_day_after,
     attr::{EXPIRED, SUPERSEDED},
-    expiry::{Doomed, Fate, Successor},
+    expiry::{Doomed, Fate, Successor, UNCHECKED, digest_of_path},
     probe::Breach,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    changes::replace,
-    rows::{self, Inode},
+    changes::{Xattrs, replace},
+    rows::{self, Inode, Key, ORIGIN_XATTR},
     stop::{Step, Stop},
     view::{Claim, Mode, Node, View, shadows},
 };
@@ -41,7 +41,7 @@ pub fn doom<'a>(
         home: inode.parent,
         dir: *dir,
         name: name.clone(),
-        path: xxh3_64(path),
+        path: digest_of_path(path),
         links: counts.links.saturating_sub(earlier),
         state: digest(inode, counts, earlier > 0),
         is_further_name: earlier > 0,
@@ -55,6 +55,17 @@ pub fn doom<'a>(
 
 fn digest(inode: &Inode, Counts { atime, mtime, ctime, .. }: Counts, is_further_name: bool) -> u64 {
     xxh3_64(&rows::encode(&(inode, atime, mtime, (!is_further_name).then_some(ctime))))
+}
+
+/// Of all that a user can set of a file, apart from its contents and its time of access. A ctime would not do, since the
+/// replacement of one of its names moves that.
+pub fn digest_of_settings(
+    Core { mode, uid, gid, acls, .. }: &Core,
+    mtime: Timestamp,
+    xattrs: &Xattrs,
+) -> u64 {
+    let shown = Vec::from_iter(xattrs.iter().filter(|(name, _)| !name.starts_with(ORIGIN_XATTR)));
+    xxh3_64(&rows::encode(&(mode, uid, gid, acls, mtime, shown)))
 }
 
 /// A batch, to be worked off in steps.
@@ -166,13 +177,15 @@ fn expire(
     if file.rank != view.rank {
         return Ok(Fate::Moved);
     }
-    if let Some(successor) = &doomed.successor {
-        return objection.map_or_else(|| supersede(view, (&dir, &doomed.name), file, counts, successor), Ok);
-    }
-    if *last_dir != Some((dir.ino, doomed.path)) && !has_path(view, &dir, doomed.path)? {
+    let is_known =
+        *last_dir == Some((dir.ino, doomed.path)) || (doomed.successor.is_some() && doomed.path == UNCHECKED);
+    if !is_known && !shadows::has_path(view, dir.handle(), doomed.path)? {
         return Ok(Fate::Moved);
     }
     *last_dir = Some((dir.ino, doomed.path));
+    if let Some(successor) = &doomed.successor {
+        return objection.map_or_else(|| supersede(view, (&dir, doomed), file, counts, successor), Ok);
+    }
     let state = (counts.links, digest(&file.inode, counts, doomed.is_further_name));
     if file.is_directory() {
         return Ok(Fate::Refused(Errno::IsDirectory));
@@ -204,12 +217,14 @@ fn may_hide_reads_since(since: Timestamp, kind: Kind, counts: Counts) -> bool {
 
 fn supersede(
     view: &mut View,
-    (dir, name): (&Node, &Name),
+    (dir, Doomed { name, state, .. }): (&Node, &Doomed),
     mut file: Node,
     counts: Counts,
     successor: &Successor,
 ) -> Step<Fate> {
-    if file.core().version != successor.version {
+    let xattrs = if file.core().has_xattrs { view.get(file.rank, Key::Xattrs(file.ino))? } else { None };
+    let settings = digest_of_settings(file.core(), counts.mtime, &xattrs.unwrap_or_default());
+    if file.core().version != successor.version || ![UNCHECKED, settings].contains(state) {
         return Ok(Fate::Changed);
     }
     let stage = view.node(successor.dir)?;
@@ -234,11 +249,4 @@ fn shut(view: &mut View, file: &mut Node, counts: Counts, mark: u32) -> Step<()>
 
 fn unless_purged(found: Step<Node>) -> Step<Option<Node>> {
     if let Err(Stop::Fail(Errno::Stale)) = found { Ok(None) } else { found.map(Some) }
-}
-
-/// The directories above it then stay as they are until the step commits.
-fn has_path(view: &mut View, dir: &Node, digest: u64) -> Step<bool> {
-    let (names, _) = shadows::path(view, dir.handle(), None)?;
-    let path: Vec<u8> = names.iter().flat_map(|name| b"/".iter().chain(&**name)).copied().collect();
-    Ok(xxh3_64(&path) == digest || Breach::ExpiryOfMovedFiles.planted())
 }

@@ -14,7 +14,7 @@ pub use self::{
     cast::Cast,
     dismantle::dismantle,
     evacuate::{evacuate, pass_on_watched},
-    expire::{Expiring, Sighting, doom},
+    expire::{Expiring, Sighting, digest_of_settings, doom},
     export::{export, gather, sweep},
     purge::{Closure, Purging},
     recount::recount,

@@ -2,7 +2,10 @@
 //! paths, rules out cycles and confines a credential while the owners of those directories are down.
 //! A shadow changes in the same transaction as its directory, so it is never out of date.
 
-use rankfs_proto::{Core, Errno, Handle, Ino, Name, RankId, access::is_closed_under_squash, mark};
+use rankfs_proto::{
+    Core, Errno, Handle, Ino, Name, RankId, access::is_closed_under_squash, expiry::digest_of_path, mark,
+    probe::Breach,
+};
 
 use super::{Node, View};
 use crate::{
@@ -133,6 +136,14 @@ pub fn path(view: &mut View, dir: Handle, target: Option<Ino>) -> Step<(Vec<Name
     })?;
     names.reverse();
     Ok((names, is_closed))
+}
+
+/// Whether the directory's path has this [digest](digest_of_path). The directories above it then stay as they are until the
+/// change commits.
+pub fn has_path(view: &mut View, dir: Handle, digest: u64) -> Step<bool> {
+    let (names, _) = path(view, dir, None)?;
+    let path: Vec<u8> = names.iter().flat_map(|name| b"/".iter().chain(&**name)).copied().collect();
+    Ok(digest_of_path(&path) == digest || Breach::ExpiryOfMovedFiles.planted())
 }
 
 /// Shows `visit` each directory from `dir` up to the root, with its name and core, until it returns false.

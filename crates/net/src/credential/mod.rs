@@ -194,13 +194,17 @@ fn authority_paths(dir: &Path) -> (PathBuf, PathBuf) {
     (stem.with_extension("pem"), stem.with_extension("key"))
 }
 
-fn credential_path(dir: &Path, name: &str) -> Result<PathBuf, CredentialError> {
+pub fn check_credential_name(name: &str) -> Result<(), CredentialError> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
         && !name.starts_with('.');
     if !plain || !(1..=64).contains(&name.len()) || name == AUTHORITY {
         return Err(CredentialError::BadName(name.to_owned()));
     }
-    Ok(dir.join("credentials").join(format!("{name}.pem")))
+    Ok(())
+}
+
+fn credential_path(dir: &Path, name: &str) -> Result<PathBuf, CredentialError> {
+    check_credential_name(name).map(|()| dir.join("credentials").join(format!("{name}.pem")))
 }
 
 fn read(path: &Path) -> Result<String, CredentialError> {

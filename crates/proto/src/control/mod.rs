@@ -21,7 +21,9 @@ pub use self::{
     admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, public_status::*, rack::*,
     rank::*, replays::*, status::*,
 };
-use crate::{Epoch, Identity, Instant, RankId, session::SessionToken};
+use crate::{
+    Epoch, Identity, Instant, RankId, cluster_clock::ToldTime, level::Newest, session::SessionToken,
+};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
@@ -120,6 +122,9 @@ pub enum Control {
     },
     /// Like `Mounted`, from any client but a command. A mount says both.
     Running(MountsBuild),
+    /// From a server to each monitor, with its beacons.
+    AskTime(Newest<Instant>),
+    Time(Newest<ToldTime>),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

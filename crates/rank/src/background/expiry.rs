@@ -34,6 +34,8 @@ const SLOW_CENSUS: Duration = Duration::from_secs(3);
 const CATCH_UP: Duration = Duration::from_millis(50);
 /// The last files of a batch have been purged by then.
 const ECHO: Duration = Duration::from_secs(20);
+/// A command that is further ahead would take fresh files for old. It checks more closely itself, except at level 2.
+const MAX_SECONDS_BEHIND: i64 = 3600;
 /// It is set in the number of each question, and in none of a purge's.
 const OWN_NUMBERS: u64 = 1 << 31;
 /// Other commands' batches may be finished before one has asked for its fates.
@@ -217,7 +219,9 @@ impl Expiry {
         }
         running.census = None;
         let (names, blind_since) = (std::mem::take(&mut running.batch.names), running.blind_since(cx));
-        if running.batch.per_second > 0 {
+        if running.seconds_behind > MAX_SECONDS_BEHIND && names.iter().any(|it| it.successor.is_none()) {
+            self.finished(&vec![Fate::Refused(Errno::Invalid); names.len()]);
+        } else if running.batch.per_second > 0 {
             let expiring = Expiring::new(names, running.batch.unused_since, blind_since);
             cx.spawn(Goal::background(Work::Expire(Box::new(expiring)), None));
         } else {

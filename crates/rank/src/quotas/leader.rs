@@ -14,8 +14,8 @@ use rankfs_proto::{
     mark,
     probe::Breach,
     quota::{
-        Account, Amount, CountStage, MAX_ACCOUNTS, MAX_TREES, NEARLY_FULL_PERCENT, Quota, QuotaAnswer,
-        QuotaRequest, QuotaStatus, QuotaTree, TreeId,
+        Account, Amount, CountStage, LimitsSwap, MAX_ACCOUNTS, MAX_TREES, NEARLY_FULL_PERCENT, Quota,
+        QuotaAnswer, QuotaRequest, QuotaStatus, QuotaTree, TreeId,
     },
 };
 
@@ -244,6 +244,14 @@ impl Leader {
                 let ids = ids_of(ledger.trees[&account.tree].top.ino, ledger);
                 let accounts = || ids.iter().map(|&tree| Account { tree, ..account });
                 self.commit(db, accounts().map(|account| QuotaEdit::Limits(account, limits)), accounts());
+            }
+            QuotaRequest::Swap(swap) => {
+                let &LimitsSwap { account, was, limits } = swap.open(map.level).ok_or(Errno::Invalid)?;
+                // The request may have been sent again after a takeover.
+                if ![was, Some(limits)].contains(&ledger.limits.get(&account).copied()) {
+                    return Err(Errno::Again);
+                }
+                return self.request(now, map, db, QuotaRequest::Set { account, limits: Some(limits) });
             }
             QuotaRequest::End(id) => {
                 let ids = ledger.trees.get(&id).map_or(Vec::new(), |tree| ids_of(tree.top.ino, ledger));

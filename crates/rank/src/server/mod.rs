@@ -24,11 +24,13 @@ use bytes::Bytes;
 use rankfs_database::Tuning;
 use rankfs_proto::{
     Epoch, Identity, Instant, Level, Message, Now, RankId, Role,
+    cluster_clock::ClusterClock,
     control::{
         Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Rack,
         RankMap, Replays, ReplaysWanted, Seat, ServerId, Standing, Vouched,
     },
     level::Misfit,
+    level::Newest,
     machine::{Conn, Effect, Event, Machine},
 };
 use rankfs_store::{SharedStore, Watch};
@@ -85,6 +87,9 @@ enum Done {
     Rank(u64, RankDone),
 }
 
+/// One alone may be the one that is wrong.
+const MONITORS_TO_OVERRULE_A_CLOCK: usize = 2;
+
 type Out = Vec<Effect<ServerDone>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,6 +123,7 @@ pub struct Server {
     unanswered: Option<String>,
     /// As of the last poll.
     now: Clocks,
+    wall_clock: ClusterClock,
     next_beacon: Instant,
     serial: u64,
     stalled_micros: Arc<AtomicU64>,
@@ -156,6 +162,7 @@ impl Server {
             data_watch,
             unanswered: None,
             now: Clocks::default(),
+            wall_clock: ClusterClock::default(),
             next_beacon: Instant(0),
             serial: 0,
             stalled_micros: Arc::default(),
@@ -243,6 +250,10 @@ impl Server {
         self.post.former_evictions.as_ref()
     }
 
+    fn clusters_level(&self) -> Level {
+        self.orders.as_ref().map_or(Level::NONE, |orders| orders.map.level)
+    }
+
     fn standing(&self) -> Standing {
         let (mut duty, cannot_reach) = (self.post.duty(), self.probes.cannot_reach(self.now));
         if let Duty::Standby { warm, .. } = &mut duty {
@@ -269,6 +280,14 @@ impl Server {
         let Message::Control(control) = message else { return };
         let mut orders = match *control {
             Control::Orders(orders) => orders,
+            Control::Time(told) => {
+                if let Some((&told, monitor)) =
+                    told.open(self.clusters_level()).zip(self.monitors.index_of(conn))
+                {
+                    self.wall_clock.hear(now.instant, monitor, told, MONITORS_TO_OVERRULE_A_CLOCK);
+                }
+                return;
+            }
             Control::Goodbyes(sessions) => {
                 return self.post.rank_mut().into_iter().for_each(|rank| rank.hear_goodbyes(now, &sessions));
             }
@@ -454,6 +473,9 @@ impl Server {
         self.serial += 1;
         self.watch_paths(out);
         self.monitors.send(self.now.awake, &self.status(), out);
+        if let Some(question) = Newest::at(self.clusters_level(), now) {
+            self.monitors.tell_all(Control::AskTime(question), out);
+        }
         self.watch_stores(out);
         self.backlog.expire(now, out);
     }
@@ -480,6 +502,7 @@ impl Machine for Server {
     }
 
     fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
+        let now = self.wall_clock.correct(now);
         match event {
             Event::Accepted { conn, peer } => {
                 if matches!(peer.role, Role::Client | Role::Admin) {
@@ -541,6 +564,7 @@ impl Machine for Server {
     }
 
     fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
+        let now = self.wall_clock.correct(now);
         self.now.advance(now.instant);
         self.wind_down(now.instant, out);
         if let Some(absent_sessions) = self.rank().map(|rank| rank.absent_sessions()) {

@@ -92,7 +92,7 @@ impl Monitors {
         self.links.iter().any(|link| link.answered)
     }
 
-    fn index_of(&self, conn: Conn) -> Option<usize> {
+    pub fn index_of(&self, conn: Conn) -> Option<usize> {
         self.links.iter().position(|link| link.conns().any(|its| its == conn))
     }
 
@@ -121,7 +121,11 @@ impl Monitors {
     }
 
     pub fn pass_on(&self, wait: ClientWait, out: &mut Out) {
-        let message = Control::Waiting(Some(wait.printable()));
+        self.tell_all(Control::Waiting(Some(wait.printable())), out);
+    }
+
+    /// Those that have answered.
+    pub fn tell_all(&self, message: Control, out: &mut Out) {
         for current in self.links.iter().filter(|link| link.answered).flat_map(|link| &link.current) {
             out.push(Effect::Send { conn: current.conn, message: message.clone().into() });
         }

@@ -141,6 +141,7 @@ impl Sessions {
         let is_new = |label: &String| cx.db.ledger().sessions.get(&no).is_some_and(|it| it.label != *label);
         session.new_label = Some(label_in(hello)).filter(is_new).map(String::into_boxed_str);
         self.hear(no, cx.now.instant);
+        self.tell_time(cx, (no, conn), hello.sent);
         coherence.connect(cx, no, conn);
     }
 

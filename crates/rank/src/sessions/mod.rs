@@ -19,8 +19,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Identity, Instant, RankId, Role, Timestamp,
+    Identity, Instant, Level, RankId, Role, Timestamp,
+    cluster_clock::ToldTime,
     hash::{HashMap, HashSet},
+    level::Newest,
     machine::Conn,
     prefetch::{prefetch, prefetch_shared},
     session::{Acked, Request, RequestId, ToClient, WINDOW},
@@ -273,6 +275,13 @@ impl Sessions {
         }
     }
 
+    fn tell_time(&self, cx: &mut Context, (no, conn): (SessionNo, Conn), asked_at: Instant) {
+        let level = self.sessions.get(&no).map_or(Level::NONE, |it| it.identity.level.min(cx.map.level));
+        if let Some(told) = Newest::at(level, ToldTime { asked_at, wall: cx.now.wall }) {
+            cx.outbox.send_at_once(conn, ToClient::Time(told));
+        }
+    }
+
     /// Answers a heartbeat, which extends the session's cache lease if `lease` says so.
     pub fn renew(
         &mut self,
@@ -283,6 +292,7 @@ impl Sessions {
         acked: Acked,
         lease: bool,
     ) {
+        self.tell_time(cx, (no, conn), sent);
         if lease {
             let length = coherence.renewal_length(cx);
             coherence.extend_lease(cx.now.instant, no, length);

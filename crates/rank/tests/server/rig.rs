@@ -86,7 +86,8 @@ impl Rig {
                 Effect::Dial { role: Role::Server, .. } => {}
                 Effect::Dial { conn, .. } => self.dialed.push(conn),
                 Effect::Close { conn } => self.closed.push(conn),
-                Effect::Delegate { .. } => {}
+                Effect::Delegate { .. }
+                | Effect::Send { message: Message::ToClient(ToClient::Time(_)), .. } => {}
                 Effect::Run(job) => self.jobs.push(job),
                 Effect::Send { conn, message: Message::ToClient(message) } => {
                     self.told.entry(conn).or_default().push(message)
@@ -94,7 +95,7 @@ impl Rig {
                 Effect::Send { message: Message::Control(control), .. } => match *control {
                     Control::Beacon(beacon) => self.beacons.push(*beacon),
                     Control::Orders(newer) => assert!(newer.version > 1, "they were not newer"),
-                    Control::Call => {}
+                    Control::Call | Control::AskTime(_) => {}
                     other => panic!("a server sent {other:?}"),
                 },
                 Effect::Send { message, .. } => panic!("a server sent {message:?}"),

@@ -182,11 +182,20 @@ fn take_ceph_key(name: &str, role: Option<Role>, store: &StoreConfig) -> String 
 
 async fn revoke(dir: &Path, name: String) -> Result<()> {
     // Only the issuer's folder can catch a misspelt name, which would leave the real one working.
-    let mut role = None;
-    if let Ok(authority) = Authority::open(dir) {
-        role = authority.issued()?.iter().find(|it| it.identity.name == name).map(|it| it.identity.role);
-        ensure!(role.is_some(), "no credential is called {name}: see `rankfs credential list`");
-    }
+    rankfs_net::check_credential_name(&name)?;
+    let role = match Authority::open(dir) {
+        Ok(authority) => {
+            let issued = authority.issued()?.into_iter().find(|it| it.identity.name == name);
+            let unknown = || format!("no credential is called {name}: see `rankfs credential list`");
+            Some(issued.with_context(unknown)?.identity.role)
+        }
+        Err(error) => {
+            eprintln!(
+                "rankfs: cannot tell whether a credential is called {name}, so check the spelling: {error}"
+            );
+            None
+        }
+    };
     Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
     let config = ClusterConfig::load(dir)?;
     say(format_args!("{name} is revoked{}", take_ceph_key(&name, role, &config.store)))?;

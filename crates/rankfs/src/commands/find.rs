@@ -68,7 +68,7 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     /// How many names each rank removes in a second
-    #[arg(long, value_name = "N", default_value_t = 25_000, requires = "delete", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 25_000, requires = "delete", value_parser = values::rate)]
     rate: u32,
     /// Print each path as it is, and end it with a zero byte, for `xargs -0`
     #[arg(short = '0', long, conflicts_with = "json")]
@@ -104,8 +104,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let printer = Arc::new(Printer { json: args.format.json, print0: args.print0, tally: Mutex::default() });
     let removes = args.delete && !args.dry_run;
     let work = async |paths: &rankfs_client::Paths| {
-        let began = rankfs_net::clock::now().wall;
-        let search = Search { top: typed_path::top_of_scan(paths, &args.path).await?, filter, began };
+        let top = typed_path::top_of_scan(paths, &args.path).await?;
+        let search = Search::begin(paths.client(), top, filter).await?;
         printer.begin()?;
         let outcome = if removes {
             remove_until_stopped(paths.client(), search, args.rate, printer.clone()).await

@@ -117,7 +117,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     };
     let work = async {
         if let Args::Show { path, whose, format } = &args
-            && typed_path::is_in_a_mount(dir, "client", path, LastLink::ItsTarget).await?
+            && typed_path::is_in_a_mount(dir, path, LastLink::ItsTarget).await?
         {
             return show_own(path, whose.owner(), format);
         }

@@ -44,7 +44,7 @@ pub async fn run(dir: &Path, Args { path, remove, name, credential }: Args) -> R
     let context = || format!("cannot {} {}", if remove { "remove" } else { "seal" }, path.display());
     let last = if remove { LastLink::Itself } else { LastLink::ItsTarget };
     let is_for_a_mount = !name && credential.is_none();
-    if is_for_a_mount && typed_path::is_in_a_mount(dir, "client", &path, last).await.with_context(context)? {
+    if is_for_a_mount && typed_path::is_in_a_mount(dir, &path, last).await.with_context(context)? {
         let done = if remove { remove_through_mount(&path) } else { seal_through_mount(&path).await };
         return done.with_context(context);
     }

@@ -22,7 +22,7 @@ use rankfs_admin::{
 };
 use rankfs_client::{MAX_SYMLINKS_FOLLOWED, Paths};
 use rankfs_mount::Whereabouts;
-use rankfs_net::{ClusterConfig, Credential};
+use rankfs_net::{ClusterConfig, Credential, CredentialError};
 use rankfs_proto::{Caller, Errno};
 use rustix::{
     fs::{AtFlags, StatxAttributes, StatxFlags, statx},
@@ -87,10 +87,16 @@ pub async fn resolve_alone(dir: &Path, credential: &str, typed: &Path) -> Result
     Ok(path)
 }
 
-/// For a command that a mount can carry out by itself. Without the credential, the path can mean nothing else.
-pub async fn is_in_a_mount(dir: &Path, credential: &str, typed: &Path, last: LastLink) -> Result<bool> {
+/// For a command that a mount can carry out by itself. Without any credential, the path can mean nothing else.
+pub async fn is_in_a_mount(dir: &Path, typed: &Path, last: LastLink) -> Result<bool> {
     let Meaning::InAMount(mounted) = Meaning::of(typed, last).await? else { return Ok(false) };
-    if typed.is_absolute() && Credential::load(dir, credential).is_ok() {
+    let credential = session::default_credential(dir);
+    // One that this user may not read is none of theirs.
+    let is_theirs = match Credential::load(dir, credential) {
+        Err(CredentialError::Missing(_)) => false,
+        loaded => loaded.is_ok() || rustix::process::geteuid().is_root(),
+    };
+    if typed.is_absolute() && is_theirs {
         let check = async |paths: &Paths| mounted.refuse_a_second_meaning(paths).await;
         session::run(dir, credential, Caller::root(), check).await?;
     }

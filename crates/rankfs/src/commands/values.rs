@@ -7,14 +7,23 @@ use jiff::SpanRelativeTo;
 use nix::unistd::{Group, User};
 
 /// A number, or a name that this machine knows.
-pub fn user(name: &str) -> Result<u32> {
-    name.parse()
-        .or_else(|_| Ok(User::from_name(name)?.context("this machine has no such user")?.uid.as_raw()))
+pub fn user(text: &str) -> Result<u32> {
+    id_of(text, "user", |name| Ok(User::from_name(name)?.map(|it| it.uid.as_raw())))
 }
 
-pub fn group(name: &str) -> Result<u32> {
-    name.parse()
-        .or_else(|_| Ok(Group::from_name(name)?.context("this machine has no such group")?.gid.as_raw()))
+pub fn group(text: &str) -> Result<u32> {
+    id_of(text, "group", |name| Ok(Group::from_name(name)?.map(|it| it.gid.as_raw())))
+}
+
+/// A name may be a number, such as a student's. Scripts pass ids and people type names, so neither reading is safe then.
+fn id_of(text: &str, kind: &str, look_up: impl Fn(&str) -> Result<Option<u32>>) -> Result<u32> {
+    // As for chown(1), a plus sign makes it a number.
+    match (if text.starts_with('+') { None } else { look_up(text)? }, text.parse().ok()) {
+        (Some(named), Some(number)) if named != number => bail!(
+            "it could mean the {kind} of that name or of that id: write +{named} for the first, or +{number} for the second"
+        ),
+        (named, number) => named.or(number).with_context(|| format!("this machine has no such {kind}")),
+    }
 }
 
 /// Refuses what means different numbers in different countries. A wrong guess could make a purge's age a thousand times too short.
@@ -59,6 +68,11 @@ pub fn count(number: &str) -> Result<u64> {
         .map_err(|_| anyhow!("give a number, such as 5000, 200k or 1.5M"))
 }
 
+/// A [`count`] of things in a second.
+pub fn rate(number: &str) -> Result<u32> {
+    count(number)?.try_into().ok().filter(|&rate| rate > 0).context("give a number from 1 to 4G")
+}
+
 /// Whoever gives 1.5 has forgotten the unit, and does not mean 2.
 fn whole_unless_scaled(text: &str) -> Result<String> {
     let text = unambiguous(text)?;
@@ -94,7 +108,11 @@ pub fn duration(text: &str) -> Result<Duration> {
 /// For what a purge goes by, where months are likelier than minutes, and the mistake costs every file.
 pub fn age(text: &str) -> Result<Duration> {
     let units = text.split(|it: char| !it.is_alphabetic()).filter(|unit| !unit.is_empty());
-    ensure!(!units.eq(["m"]), "m could mean minutes or months: write min, or a number of days such as 180d");
+    ensure!(
+        !units.clone().eq(["m"]),
+        "m could mean minutes or months: write min, or a number of days such as 180d"
+    );
+    ensure!(!units.eq(["ms"]), "ms means milliseconds, and not months: write a number of days such as 180d");
     duration(text)
 }
 
@@ -153,7 +171,7 @@ fn an_age_that_could_be_misread_is_refused() {
     assert_eq!(duration("2w").unwrap(), Duration::from_secs(14 * 86_400));
     assert!(["30", "-30d", "30d ago", "6M", "6mo", "1y", ""].iter().all(|text| duration(text).is_err()));
     assert!(
-        ["6m", "6 m", "1.5m", "6M", "6 Months", "1.5y", "2027-01-09", "3-5"]
+        ["6m", "6ms", "6 m", "1.5m", "6M", "6 Months", "1.5y", "2027-01-09", "3-5"]
             .iter()
             .all(|text| age(text).is_err())
     );

@@ -17,6 +17,7 @@ use crate::{
     world::STORE,
 };
 
+mod clocks;
 mod full;
 mod logs;
 mod nameless;

@@ -1,9 +1,10 @@
 //! The changes that add, remove and move names.
 
 use rankfs_proto::{
-    Caller, Core, Errno, Ino, Kind, Name,
+    Caller, Core, Errno, Ino, Kind, Level, Name,
     access::{EXECUTE, WRITE},
     attr::STICKY,
+    expiry::digest_of_path,
     ops::{Expected, NewNode, RenameMode},
 };
 
@@ -89,7 +90,22 @@ impl FileSystem {
     ) {
         let ino = self.get(dir).and_then(|dir| dir.entries.get(name));
         let found = ino.and_then(|&ino| Some((ino, &self.get(ino)?.core)));
-        objections.raise(!expected.is_met_by(found), Errno::Again);
+        let is_met = match expected {
+            Expected::InPlace(place) => place.open(Level::NEWEST).is_some_and(|place| {
+                found.is_some_and(|(ino, core)| {
+                    ino == place.ino && place.version.is_none_or(|it| it == core.version)
+                }) && digest_of_path(&self.path_of(dir)) == place.dir_path
+            }),
+            _ => expected.is_met_by(found),
+        };
+        objections.raise(!is_met, Errno::Again);
+    }
+
+    fn path_of(&self, dir: Ino) -> Vec<u8> {
+        let way = Vec::from_iter(self.path_up(dir));
+        let name_of =
+            |pair: &[Ino]| Some(self.get(pair[1])?.entries.iter().find(|(_, ino)| **ino == pair[0])?.0);
+        way.windows(2).rev().filter_map(name_of).flat_map(|name| [b"/", &name[..]].concat()).collect()
     }
 
     pub(super) fn object_to_rename(

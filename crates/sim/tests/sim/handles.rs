@@ -2,9 +2,11 @@
 
 use rankfs_client::machine::{Read, Value};
 use rankfs_proto::{
-    Errno, Handle, Kind, Name, RankId,
+    Errno, Handle, Kind, Level, Name, RankId,
     control::Action,
-    ops::{Change, Expected, Outcome, RenameMode, SetAttr},
+    expiry::digest_of_path,
+    level::Newest,
+    ops::{Change, Expected, InPlace, Outcome, RenameMode, SetAttr},
 };
 use rankfs_sim::dice::seconds;
 
@@ -183,6 +185,25 @@ fn a_removal_or_a_rename_takes_only_what_it_expects() {
     {
         assert_eq!(scene.by(A).change(timely), Outcome::Done);
     }
+}
+
+/// The directory is on another rank than the one above it, which is what moves.
+#[test]
+fn a_removal_in_place_is_refused_once_a_directory_above_has_been_moved() {
+    let mut scene = Scene::new(2, 0);
+    let above = scene.by(B).make(Handle::ROOT, "scratch", Kind::Directory);
+    let dir = scene.by(B).make(above, "run", Kind::Directory);
+    scene.by(B).change(Change::Move { dir, to: 1, pinned: true });
+    scene.by(B).await_move(dir, 1);
+    let file = scene.by(B).make(dir, "f", Kind::File);
+    let unlink_at = |path: &str| {
+        let place = InPlace { ino: file.ino, version: None, dir_path: digest_of_path(path.as_bytes()) };
+        let expected = Expected::InPlace(Newest::at(Level::NEWEST, place).unwrap());
+        Change::Unlink { dir, name: Name::new("f"), expected }
+    };
+    scene.by(B).change(rename((Handle::ROOT, "scratch"), (Handle::ROOT, "saved")));
+    assert_eq!(scene.by(A).change(unlink_at("/scratch/run")), Outcome::Error(Errno::Again));
+    assert_eq!(scene.by(A).change(unlink_at("/saved/run")), Outcome::Done);
 }
 
 /// `A` follows a directory from rank 1 to 2, and does not see it go back.

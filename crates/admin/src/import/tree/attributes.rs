@@ -5,8 +5,10 @@
 
 use anyhow::{Context, Result, bail};
 use rankfs_client::Client;
+use rankfs_namespace::maintenance::digest_of_settings;
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Kind, Name,
+    acl::Which,
     ops::{SetAttr, SetTime, XattrMode},
 };
 
@@ -45,6 +47,17 @@ impl XattrFilter {
         }
         Ok(xattrs)
     }
+}
+
+/// For the file's rank to compare, when it comes to replace that.
+pub async fn settings_of(client: &Client, file: &Attr) -> Result<u64> {
+    let (root, mut xattrs) = (&Caller::root(), Xattrs::new());
+    let names = if file.core.has_xattrs { client.listxattrs(root, file.handle).await? } else { Vec::new() };
+    for name in names.into_iter().filter(|name| Which::named(name).is_none()) {
+        let value = client.getxattr(root, file.handle, &name).await?;
+        xattrs.insert(name, value);
+    }
+    Ok(digest_of_settings(&file.core, file.counts.mtime, &xattrs))
 }
 
 /// A copy has been read whenever its original has, or what was `found` in its place, and a purge goes by that.

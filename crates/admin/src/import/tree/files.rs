@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use rankfs_client::file::Access;
+use rankfs_client::{file::Access, placed::Placed};
 use rankfs_proto::{
-    Attr, Caller, Handle, Kind, Name,
+    Attr, Caller, Kind, Name,
     expiry::Successor,
     ops::{Change, Expected, NewNode, SetAttr},
 };
 
 use super::{
     Importer,
-    attributes::{self, pass_on_read, times_of},
+    attributes::{self, pass_on_read, settings_of, times_of},
     contents,
     links::Shared,
     merge::written,
     origins::may_let_more_in,
     records::Arrival,
+    replacing::JUST_CHANGED,
     source::{Original, Xattrs},
     stamps::Stamp,
     tally::Done,
@@ -29,10 +30,12 @@ const READING: Access = Access { read: true, write: false, execute: false, trunc
 
 /// A name in the file system, and what it held when the importer looked.
 pub struct Place {
-    pub dir: Handle,
+    pub dir: Arc<Placed>,
     pub stamp: Stamp,
     pub name: Name,
     pub found: Option<Attr>,
+    /// A digest of that one's attributes, from before it was judged.
+    pub settings: u64,
     /// What an earlier run has brought there.
     pub arrival: Option<Arrival>,
 }
@@ -60,7 +63,7 @@ impl Importer {
             place.stamp.add_to(&self.client, handle, *version).await?;
         }
         let Some(replaced) = replaced else {
-            self.client.link(root, handle, place.dir, &place.name).await?;
+            self.client.link(root, handle, place.dir.handle, &place.name).await?;
             return Ok(Done::Linked);
         };
         let linked = self.client.link(root, handle, self.stage.dir, &staged).await?.outcome;
@@ -73,8 +76,12 @@ impl Importer {
         let xattrs = self.xattrs.wanted_of(original)?;
         if let Some(found) = &place.found
             && self.has_contents_of(original, found, place.stamp).await?
+            && self.may_update(original, found).await?
             && self.links.may_keep(found, original)
         {
+            if self.look_at(found).await? != self.look_of(original)? {
+                self.confirm_unchanged(place, found).await?;
+            }
             let times = if found.counts.mtime == original.mtime() {
                 pass_on_read(&self.client, original, found).await?;
                 SetAttr::default()
@@ -102,20 +109,36 @@ impl Importer {
         copied
     }
 
+    /// New attributes would go to all of a copy's names, whose originals may since have been parted. So it is copied anew.
+    async fn may_update(&self, original: &Original, found: &Attr) -> Result<bool> {
+        Ok(found.counts.links <= 1 || self.look_at(found).await? == self.look_of(original)?)
+    }
+
+    /// A comparison of its contents may have taken hours.
+    async fn confirm_unchanged(&self, place: &Place, found: &Attr) -> Result<()> {
+        self.confirm_place(&place.dir).await?;
+        let now = super::find(&self.client, place.dir.handle, &place.name).await?;
+        let now = now.filter(|it| (it.handle.ino, it.core.version) == (found.handle.ino, found.core.version));
+        let is_the_same = match now {
+            Some(now) => settings_of(&self.client, &now).await? == place.settings,
+            None => false,
+        };
+        ensure!(is_the_same, JUST_CHANGED);
+        Ok(())
+    }
+
     async fn publish(
         &self,
         (name, whole): (Name, &Attr),
         place: &Place,
         replaced: Option<&Attr>,
     ) -> Result<()> {
-        let to = (place.dir, place.name.clone());
-        let may_be_in_use = |old: &&Attr| old.core.kind == Kind::File && !old.core.lacks_contents();
-        let Some(old) = replaced.filter(may_be_in_use).filter(|_| !self.options.overwrite) else {
-            return self.stage.publish(&self.client, (name, whole), to, replaced).await;
+        let Some(old) = replaced.filter(|_| !self.options.overwrite) else {
+            return self.stage.publish(&self.client, (name, whole), place, replaced).await;
         };
         let successor =
             Successor { file: whole.handle.ino, dir: self.stage.dir, name, version: old.core.version };
-        self.replacer.replace(old, to, successor).await
+        self.replacer.replace(old, place, successor).await
     }
 
     /// For a file whose name a directory is to get. It first gives way to a socket, which nobody can write to.
@@ -125,7 +148,7 @@ impl Importer {
         let socket = self.client.make(root, self.stage.dir, &name, node).await?.outcome;
         self.publish((name, &socket), place, Some(old)).await?;
         let expected = Expected::exactly(Some((socket.handle.ino, &socket.core)));
-        let unlink = Change::Unlink { dir: place.dir, name: place.name.clone(), expected };
+        let unlink = Change::Unlink { dir: place.dir.handle, name: place.name.clone(), expected };
         self.client.change(root, unlink).await?.done()?;
         Ok(())
     }
@@ -193,7 +216,11 @@ impl Importer {
     pub(super) async fn make_way<'a>(&self, place: &'a Place) -> Result<Option<&'a Attr>> {
         let Some(found) = &place.found else { return Ok(None) };
         if found.core.kind == Kind::Directory {
-            let removed = self.client.rmdir(&Caller::root(), place.dir, &place.name).await;
+            let (dir, name) = (place.dir.handle, place.name.clone());
+            let expected =
+                place.dir.still_holds(&self.client, found.handle.ino, None).unwrap_or(Expected::Anything);
+            let removed =
+                self.client.change(&Caller::root(), Change::Rmdir { dir, name, expected }).await?.done();
             return removed
                 .map(|_| None)
                 .map_err(|error| anyhow::Error::new(error).context("a directory has its name"));

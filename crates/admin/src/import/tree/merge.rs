@@ -47,7 +47,7 @@ impl Importer {
         Ok(Look::of(&original.core, &self.xattrs.wanted_of(original)?, original.mtime()))
     }
 
-    async fn look_at(&self, found: &Attr) -> Result<Look> {
+    pub(super) async fn look_at(&self, found: &Attr) -> Result<Look> {
         Ok(Look::of(
             &found.core,
             &self.xattrs.found_at(&self.client, found.handle).await?,

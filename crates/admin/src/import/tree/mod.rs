@@ -24,7 +24,7 @@ mod walk;
 use std::{os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use rankfs_client::{Client, Paths, file::Files};
+use rankfs_client::{Client, Paths, file::Files, placed::Placed};
 use rankfs_proto::{Attr, Caller, Errno, Handle, Kind, Name, RankId};
 use tokio::{select, sync::Semaphore, task::spawn_blocking};
 
@@ -79,6 +79,9 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
     let xattrs = XattrFilter { left_out: options.without_xattrs.clone() };
     xattrs.wanted_of(&original)?;
     let (top, is_new) = find_or_make_top(paths, path, options.rank).await?;
+    let mut placed = Placed::at(paths, path).await?;
+    ensure!(placed.handle.ino == top.handle.ino, "another directory has just been given its name");
+    placed.handle = top.handle;
     // One that has been given its look before may since have got another from its users, which stays.
     if Records::new(client).note(&top, records::LOOK).await?.is_none() {
         origins::adopt(client, &options, &original, &top).await?;
@@ -98,7 +101,7 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
         name_turns: Semaphore::new(NAMES_AT_ONCE).into(),
         directory_turns: Semaphore::new(DIRECTORIES_AT_ONCE).into(),
     });
-    let dir = match importer.enter(original, (&top, is_new), (shown, Stamp::of(path))).await {
+    let dir = match importer.enter(original, (&top, placed, is_new), (shown, Stamp::of(path))).await {
         Err(error) => return importer.stage.remove(client).await.and(Err(error)),
         Ok(dir) => dir,
     };

@@ -8,21 +8,24 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use rankfs_client::{Client, expiry::expire};
 use rankfs_proto::{
-    Attr, Handle, Name, RankId, Timestamp,
+    Attr, Caller, RankId, Timestamp,
     expiry::{Batch, Doomed, Fate, MAX_BATCH, Successor},
 };
 use tokio::{runtime, sync::oneshot, time::sleep};
 
+use super::files::Place;
 use crate::{live_ranks::LiveRanks, subtree::locate};
 
 /// Any look at the file spares it, even the importer's own by another of its names. And a node holds a file that was
 /// read for a second longer, until it has told the rank of that. These are the seconds to wait before each try.
 const PAUSES: [u64; 6] = [0, 0, 0, 1, 1, 3];
+
+pub const JUST_CHANGED: &str = "it has just been written, moved, removed or given other attributes in rankfs";
 
 struct Request {
     rank: RankId,
@@ -42,15 +45,15 @@ impl Replacer {
         Replacer { client: client.clone(), requests }
     }
 
-    pub async fn replace(&self, old: &Attr, (dir, name): (Handle, Name), successor: Successor) -> Result<()> {
+    pub async fn replace(&self, old: &Attr, place: &Place, successor: Successor) -> Result<()> {
         let doomed = Doomed {
             file: old.handle.ino,
-            home: dir.ino,
-            dir,
-            name,
-            path: 0,
+            home: place.dir.handle.ino,
+            dir: place.dir.handle,
+            name: place.name.clone(),
+            path: place.dir.digest(),
             links: old.counts.links,
-            state: 0,
+            state: place.settings,
             is_further_name: false,
             traceless_until: Timestamp::default(),
             successor: Some(successor.into()),
@@ -66,9 +69,15 @@ impl Replacer {
             match decided.await?? {
                 Fate::Removed => return Ok(()),
                 Fate::InUse => {}
-                Fate::Moved => rank = locate(&self.client, old.handle).await?.rank,
+                Fate::Moved => {
+                    ensure!(
+                        place.dir.is_still_there(&self.client.paths(Caller::root())).await?,
+                        JUST_CHANGED
+                    );
+                    rank = locate(&self.client, old.handle).await?.rank
+                }
                 Fate::Refused(errno) => return Err(errno).context("cannot give its copy its name"),
-                _ => bail!("it has just been written or removed in rankfs"),
+                _ => bail!(JUST_CHANGED),
             }
         }
         bail!("a job in rankfs is using the file that has its name: run this again later, or use --overwrite")
@@ -87,7 +96,7 @@ fn send_in_batches(client: &Client, runtime: &runtime::Handle, queue: &mpsc::Rec
         for (rank, requests) in waiting {
             let (names, senders): (Vec<_>, Vec<_>) =
                 requests.into_iter().map(|it| (it.doomed, it.fate)).unzip();
-            let scanned_at = rankfs_net::clock::now().wall;
+            let scanned_at = client.wall_time();
             let batch = Batch {
                 id: rand::random(),
                 names,

@@ -14,7 +14,10 @@ use rankfs_proto::{
     ops::{Change, Expected, MAX_PAGE_ENTRIES, RenameMode, SetAttr},
 };
 
-use super::attributes::{self, XattrFilter};
+use super::{
+    attributes::{self, XattrFilter},
+    files::Place,
+};
 
 const MODE: u16 = 0o700;
 
@@ -49,17 +52,22 @@ impl Stage {
         Name::new(self.names_given.fetch_add(1, Relaxed).to_string())
     }
 
-    /// It fails if somebody has put anything else at that place since it was found to hold `replaced`, or has written to that.
+    /// It fails if somebody has put anything else at that place since it was found to hold `replaced`, has written to that, or
+    /// has moved it away with its directory.
     pub async fn publish(
         &self,
         client: &Client,
         (staged, whole): (Name, &Attr),
-        (to_dir, to_name): (Handle, Name),
+        Place { dir, name, .. }: &Place,
         replaced: Option<&Attr>,
     ) -> Result<()> {
         let as_found = |node: Option<&Attr>| Expected::exactly(node.map(|it| (it.handle.ino, &it.core)));
         // Naming the file lets the client give back its capabilities, which saves a revoke.
-        let (mode, expected) = (RenameMode::Replace, [as_found(Some(whole)), as_found(replaced)]);
+        let in_place =
+            replaced.and_then(|old| dir.still_holds(client, old.handle.ino, Some(old.core.version)));
+        let (mode, expected) =
+            (RenameMode::Replace, [as_found(Some(whole)), in_place.unwrap_or(as_found(replaced))]);
+        let (to_dir, to_name) = (dir.handle, name.clone());
         let change =
             Change::Rename { from_dir: self.dir, from_name: staged, to_dir, to_name, mode, expected };
         let renamed = client.change(&Caller::root(), change).await.and_then(|reply| reply.done());

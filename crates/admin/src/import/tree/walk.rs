@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use rankfs_client::placed::Placed;
 use rankfs_namespace::import::STAGE_PREFIX;
-use rankfs_proto::{Attr, Caller, Handle, Kind, Name};
+use rankfs_proto::{Attr, Caller, Kind, Name, expiry::UNCHECKED};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
     Importer,
-    attributes::{pass_on_read, times_of},
+    attributes::{pass_on_read, settings_of, times_of},
     files::Place,
     merge::Kept,
     records::{Arrival, Arrivals, Look, Record, State, digest_of},
@@ -30,12 +31,13 @@ const BYTES_LIKE_A_NAME: u64 = 256 << 10;
 const MOST_BYTES_OF_A_FILE: u64 = 8 << 20;
 /// How many names of one directory are opened by one thread, in one go.
 const BATCH: usize = 32;
+const MOVED: &str = "its directory's copy has just been moved or removed in rankfs";
 const TRIES_AT_A_CHANGING_FILE: usize = 3;
 
 /// A directory of the source, with its copy.
 pub struct Directory {
     pub original: Arc<Original>,
-    pub copy: Handle,
+    pub copy: Arc<Placed>,
     /// This run has made the copy, so nothing in it needs looking up.
     pub is_new: bool,
     /// From the top, for messages.
@@ -74,7 +76,7 @@ impl Importer {
     pub(super) async fn enter(
         &self,
         original: Arc<Original>,
-        (copy, is_new): (&Attr, bool),
+        (copy, placed, is_new): (&Attr, Placed, bool),
         (path, stamp): (Vec<u8>, Stamp),
     ) -> Result<Arc<Directory>> {
         let record = match self.records.load(copy).await {
@@ -84,7 +86,7 @@ impl Importer {
         };
         Ok(Arc::new(Directory {
             original,
-            copy: copy.handle,
+            copy: placed.into(),
             is_new,
             path,
             stamp,
@@ -96,10 +98,10 @@ impl Importer {
     /// For a directory that has been filled. Returns whether they were wrong.
     pub(super) async fn restore_times(&self, dir: &Directory) -> Result<bool> {
         let root = &Caller::root();
-        let found = if dir.is_new { None } else { Some(self.client.getattr(root, dir.copy).await?) };
+        let found = if dir.is_new { None } else { Some(self.client.getattr(root, dir.copy.handle).await?) };
         let are_wrong = found.as_ref().is_none_or(|found| found.counts.mtime != dir.original.mtime());
         if are_wrong {
-            self.client.setattr(root, dir.copy, times_of(&dir.original, None)).await?;
+            self.client.setattr(root, dir.copy.handle, times_of(&dir.original, None)).await?;
         } else if let Some(found) = &found {
             pass_on_read(&self.client, &dir.original, found).await?;
         }
@@ -112,17 +114,19 @@ impl Importer {
         let listed = self.start_all_in(dir, &mut tasks).await;
         tasks.join_all().await;
         let mut arrivals = std::mem::take(&mut dir.met.lock().arrivals);
-        if listed.is_err() || self.tally.has_given_up() {
-            dir.record.arrivals.iter().for_each(|(name, old)| _ = arrivals.entry(*name).or_insert(*old));
-        }
-        listed.and(self.records.replace(dir.copy, &dir.record, arrivals).await)
+        // A name that the source lacks may be back at the next run, as when a file system there was not mounted.
+        dir.record.arrivals.iter().for_each(|(name, old)| _ = arrivals.entry(*name).or_insert(*old));
+        listed.and(self.records.replace(dir.copy.handle, &dir.record, arrivals).await)?;
+        self.confirm_place(&dir.copy).await
+    }
+
+    pub(super) async fn confirm_place(&self, dir: &Placed) -> Result<()> {
+        ensure!(dir.is_still_there(&self.client.paths(Caller::root())).await?, MOVED);
+        Ok(())
     }
 
     fn fail(&self, dir: &Directory, name: &[u8], error: &anyhow::Error) {
         self.tally.fail(&dir.path_of(name), error);
-        if let Some(old) = dir.arrival_of(name) {
-            dir.met.lock().arrivals.insert(digest_of(name), old);
-        }
     }
 
     async fn start_all_in(self: &Arc<Self>, dir: &Arc<Directory>, tasks: &mut JoinSet<()>) -> Result<()> {
@@ -212,7 +216,7 @@ impl Importer {
         name: &Name,
         mut original: Arc<Original>,
     ) -> Result<Option<Done>> {
-        if dir.copy == self.stage.top && name.starts_with(STAGE_PREFIX.as_bytes()) {
+        if dir.copy.handle == self.stage.top && name.starts_with(STAGE_PREFIX.as_bytes()) {
             bail!("its name is kept for what an import has not finished");
         }
         if original.core.kind == Kind::Directory {
@@ -236,9 +240,14 @@ impl Importer {
     }
 
     async fn look_up(&self, dir: &Directory, name: &Name) -> Result<Place> {
-        let found = if dir.is_new { None } else { super::find(&self.client, dir.copy, name).await? };
+        let found = if dir.is_new { None } else { super::find(&self.client, dir.copy.handle, name).await? };
+        let settings = match &found {
+            Some(file) if file.core.kind != Kind::Directory => settings_of(&self.client, file).await?,
+            _ => UNCHECKED,
+        };
         Ok(Place {
-            dir: dir.copy,
+            dir: dir.copy.clone(),
+            settings,
             stamp: dir.stamp.child(name),
             name: name.clone(),
             found,
@@ -260,11 +269,13 @@ impl Importer {
                 if let Some(found) = self.make_way(&place).await? {
                     self.remove_file(&place, found).await?;
                 }
-                (self.client.mkdir(root, place.dir, &place.name, 0).await?.outcome, true)
+                (self.client.mkdir(root, place.dir.handle, &place.name, 0).await?.outcome, true)
             }
         };
         let mut guarded = self.guard(&original, &copy).await?;
-        let dir = self.enter(original, (&copy, is_new), (parent.path_of(&place.name), place.stamp)).await?;
+        let placed = place.dir.child(&place.name, copy.handle);
+        let dir =
+            self.enter(original, (&copy, placed, is_new), (parent.path_of(&place.name), place.stamp)).await?;
         self.fill(&dir).await?;
         self.note_look(&copy, &mut guarded).await?;
         let state = State::of(&place.name, &dir.original).plus(dir.met.lock().state);

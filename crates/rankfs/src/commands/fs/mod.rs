@@ -13,8 +13,12 @@ use std::{
 use anyhow::{Context, Result};
 use rankfs_admin::output::OutputClosed;
 use rankfs_client::Paths;
-use rankfs_proto::Caller;
-use rustix::{fs::Mode, process::umask};
+use rankfs_proto::{Caller, Entry, Errno};
+use rustix::{
+    fs::{FileType, Mode},
+    io::Errno as Local,
+    process::umask,
+};
 
 use super::{
     session,
@@ -139,10 +143,27 @@ async fn perform(fs: &Paths, operation: Operation) -> Result<()> {
     }
 }
 
+/// None only if the path is known to lead nowhere.
+async fn lead_to(fs: &Paths, path: &[u8], follow: bool) -> Result<Option<Entry>> {
+    match fs.resolve(path, follow).await {
+        Err(error) if matches!(error.errno(), Errno::NotFound | Errno::NotDirectory | Errno::Loop) => {
+            Ok(None)
+        }
+        found => Ok(Some(found?)),
+    }
+}
+
 /// For a path whose last link is followed only if it leads to a directory.
 async fn directory_or_itself(path: &Path) -> Result<LastLink> {
     let path = path.to_owned();
-    Ok(if tokio::task::spawn_blocking(move || path.is_dir()).await? { ItsTarget } else { Itself })
+    match tokio::task::spawn_blocking(move || rustix::fs::stat(path)).await? {
+        Ok(found) if FileType::from_raw_mode(found.st_mode).is_dir() => Ok(ItsTarget),
+        // The path may be meant from the root of the file system, and so be nothing to this machine.
+        Ok(_) | Err(Local::NOENT | Local::NOTDIR | Local::LOOP | Local::ACCESS | Local::NAMETOOLONG) => {
+            Ok(Itself)
+        }
+        Err(error) => Err(error).context("cannot tell whether it is a directory"),
+    }
 }
 
 /// Goes on past a path that fails, and reports every failure.

@@ -1,12 +1,12 @@
 //! `mv` and `ln`, which both give sources new names.
 
-use std::path::PathBuf;
+use std::{cell::RefCell, collections::HashSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rankfs_client::Paths;
 use rankfs_proto::{Kind, ops::RenameMode};
 
-use super::{bytes, directory_or_itself, each};
+use super::{bytes, directory_or_itself, each, lead_to};
 use crate::commands::typed_path::{self, LastLink, as_path};
 
 #[derive(clap::Args)]
@@ -22,14 +22,34 @@ pub struct Names {
 
 pub async fn rename(fs: &Paths, names: Names, no_clobber: bool) -> Result<()> {
     let mode = if no_clobber { RenameMode::NoReplace } else { RenameMode::Replace };
-    names.each(fs, "move", false, async |from, to| fs.rename(from, to, mode).await.map(drop)).await
+    let given = RefCell::new(HashSet::new());
+    let rename = async |from: &[u8], to: &[u8]| {
+        ensure!(!given.borrow().contains(to), "it would replace what has just been moved there");
+        refuse_the_same_file(fs, from, to).await?;
+        fs.rename(from, to, mode).await?;
+        given.borrow_mut().insert(to.to_vec());
+        Ok(())
+    };
+    names.each(fs, "move", false, rename).await
+}
+
+/// A rename between two names of one file does nothing, and one of a link over the file that it leads to destroys that.
+async fn refuse_the_same_file(fs: &Paths, from: &[u8], to: &[u8]) -> Result<()> {
+    let Some(replaced) = lead_to(fs, to, false).await? else { return Ok(()) };
+    let mut moved = Some(fs.resolve(from, false).await?);
+    if moved.is_some_and(|it| it.kind == Kind::Symlink) && replaced.kind != Kind::Symlink {
+        // It only looks, so anybody's link may be followed.
+        moved = lead_to(&fs.client().paths(fs.caller().clone()), from, true).await?;
+    }
+    ensure!(moved.is_none_or(|it| it.handle.ino != replaced.handle.ino), "they are the same file");
+    Ok(())
 }
 
 pub async fn link(fs: &Paths, names: Names, symbolic: bool) -> Result<()> {
     let link = async |from: &[u8], to: &[u8]| {
         if symbolic { fs.symlink(from, to).await } else { fs.link(from, to).await }
     };
-    names.each(fs, "link", symbolic, async |from, to| link(from, to).await.map(drop)).await
+    names.each(fs, "link", symbolic, async |from, to| Ok(link(from, to).await.map(drop)?)).await
 }
 
 impl Names {
@@ -39,17 +59,20 @@ impl Names {
         fs: &Paths,
         verb: &str,
         are_text: bool,
-        act: impl AsyncFn(&[u8], &[u8]) -> rankfs_client::Result<()>,
+        act: impl AsyncFn(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         let last = if self.no_target_directory {
             LastLink::Itself
         } else {
             directory_or_itself(&self.target).await?
         };
-        let target = typed_path::resolve(fs, &self.target, last).await;
-        let target = target.with_context(|| format!("cannot {verb} to {}", self.target.display()))?;
-        let found = fs.resolve(&target, true).await;
-        let into = !self.no_target_directory && found.is_ok_and(|entry| entry.kind == Kind::Directory);
+        let context = || format!("cannot {verb} to {}", self.target.display());
+        let target = typed_path::resolve(fs, &self.target, last).await.with_context(context)?;
+        let into = !self.no_target_directory
+            && lead_to(fs, &target, true)
+                .await
+                .with_context(context)?
+                .is_some_and(|it| it.kind == Kind::Directory);
         ensure!(
             into || self.sources.len() == 1,
             "several sources need a directory, and {} is none",

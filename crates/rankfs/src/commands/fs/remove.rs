@@ -1,9 +1,14 @@
 //! `rm`.
 
+use std::rc::Rc;
+
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rankfs_client::Paths;
-use rankfs_proto::{Errno, Handle, Kind, Name, ops::MAX_PAGE_ENTRIES};
+use rankfs_client::{Paths, placed::Placed};
+use rankfs_proto::{
+    Errno, Handle, Ino, Kind, Name,
+    ops::{Change, Expected, MAX_PAGE_ENTRIES},
+};
 
 const UNLINKS_AT_ONCE: usize = 256;
 
@@ -22,7 +27,7 @@ pub async fn remove(fs: &Paths, path: &[u8], recursive: bool, force: bool) -> Re
         ensure!(named, "`/`, `.` and `..` are never emptied: name what is in them");
         let without_slashes = &path[..=path.iter().rposition(|&byte| byte != b'/').unwrap_or(0)];
         ensure!(fs.resolve(without_slashes, false).await?.kind == Kind::Directory, Errno::NotDirectory);
-        empty(fs, entry.handle).await?;
+        empty(fs, Placed::at(fs, without_slashes).await?).await?;
     }
     fs.rmdir(path).await?;
     Ok(())
@@ -31,34 +36,51 @@ pub async fn remove(fs: &Paths, path: &[u8], recursive: bool, force: bool) -> Re
 /// What is left to do. A tree may be deeper than the thread's stack allows for.
 enum Chore {
     /// Of the names after this one.
-    Empty(Handle, Name),
-    Rmdir(Handle, Name),
+    Empty(Rc<Placed>, Name),
+    Rmdir(Rc<Placed>, Name, Ino),
 }
 
-async fn empty(fs: &Paths, top: Handle) -> Result<()> {
+/// Leaves whatever has been moved away or replaced since it was listed.
+async fn empty(fs: &Paths, top: Placed) -> Result<()> {
     let (client, caller) = (fs.client(), fs.caller());
-    let mut chores = vec![Chore::Empty(top, Name::default())];
+    let as_listed = |dir: &Placed, ino| dir.still_holds(client, ino, None).unwrap_or(Expected::Anything);
+    let take = async |change| unless_gone(client.change(caller, change).await?.done()).map(drop);
+    let mut chores = vec![Chore::Empty(top.into(), Name::default())];
     while let Some(chore) = chores.pop() {
+        let (Chore::Empty(dir, _) | Chore::Rmdir(dir, ..)) = &chore;
+        if !dir.is_still_there(fs).await? {
+            continue;
+        }
         let (dir, after) = match chore {
             Chore::Empty(dir, after) => (dir, after),
-            Chore::Rmdir(dir, name) => {
-                client.rmdir(caller, dir, &name).await?;
+            Chore::Rmdir(dir, name, ino) => {
+                take(Change::Rmdir { dir: dir.handle, name, expected: as_listed(&dir, ino) }).await?;
                 continue;
             }
         };
-        let page = client.list(caller, dir, &after, MAX_PAGE_ENTRIES, false).await?;
+        let page = client.list(caller, dir.handle, &after, MAX_PAGE_ENTRIES, false).await;
+        let Some(page) = unless_gone(page)? else { continue };
         let (dirs, files): (Vec<_>, Vec<_>) =
             page.entries.iter().partition(|child| child.entry.kind == Kind::Directory);
-        let unlink = async |name| client.unlink(caller, dir, name).await.map(drop);
-        stream::iter(files)
-            .map(Ok)
-            .try_for_each_concurrent(UNLINKS_AT_ONCE, |file| unlink(&file.name))
-            .await?;
-        chores.extend(page.next.map(|next| Chore::Empty(dir, next)));
+        let unlinks = files.iter().map(|file| {
+            let expected = as_listed(&dir, file.entry.handle.ino);
+            Change::Unlink { dir: dir.handle, name: file.name.clone(), expected }
+        });
+        stream::iter(unlinks).map(Ok).try_for_each_concurrent(UNLINKS_AT_ONCE, take).await?;
+        chores.extend(page.next.map(|next| Chore::Empty(dir.clone(), next)));
         for child in dirs.into_iter().rev() {
-            chores.push(Chore::Rmdir(dir, child.name.clone()));
-            chores.push(Chore::Empty(child.entry.handle, Name::default()));
+            let handle = child.entry.handle;
+            chores.push(Chore::Rmdir(dir.clone(), child.name.clone(), handle.ino));
+            chores.push(Chore::Empty(dir.child(&child.name, handle).into(), Name::default()));
         }
     }
     Ok(())
+}
+
+/// What has taken a name's place stays, and then fails the removal of its directory.
+fn unless_gone<T>(result: rankfs_client::Result<T>) -> rankfs_client::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.errno(), Errno::Again | Errno::NotFound | Errno::Stale) => Ok(None),
+        other => other.map(Some),
+    }
 }

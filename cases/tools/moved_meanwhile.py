@@ -1,0 +1,154 @@
+"""Removals and imports of root's take only what is still at its path, and as it was judged, whatever users do meanwhile."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import stat
+import subprocess
+
+from library.commands import LISTING, imports, names, run
+from library.rig import MIB, case, staged, sync
+
+
+@contextlib.contextmanager
+def paused_once(cluster, has_begun, *words):
+    """Runs a command, which stands still for the length of the block."""
+    command = subprocess.Popen(
+        [*cluster.command, *map(str, words)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
+    while not has_begun():
+        staged(command.poll() is None, "the command was too quick")
+    command.send_signal(signal.SIGSTOP)
+    try:
+        yield command
+    finally:
+        command.send_signal(signal.SIGCONT)
+        command.wait(180)
+
+
+def removal_beside_a_move(cluster, node, moved):
+    for name in ("scratch/a", "scratch/b/below", "home"):
+        (node / name).mkdir(parents=True)
+    (node / "scratch/b/below/thesis").write_text("the only copy")
+    listing = cluster.folder / "listing"
+    rows = (f"f 644 0 0 0 1.0 1 1 {number + 2} f{number:05}\0\0" for number in range(20_000))
+    listing.write_text("d 755 0 0 0 1.0 2 1 1 \0\0" + "".join(rows))
+    run(cluster, "import", "/scratch/a/many", "--listing", listing)
+    with paused_once(cluster, lambda: not (node / "scratch/a/many/f00000").exists(), "fs", "rm", "-r", ":/scratch"):
+        os.rename(node / "scratch" / moved, node / "home/saved")
+        staged((node / ("home/saved" if moved == "a" else "scratch/a") / "many/f19999").exists(), "it was too quick")
+        saved = names(node / "home")
+    lost = set(saved) - set(names(node / "home"))
+    is_rest_gone = not (node / "scratch").exists()
+    return not lost and is_rest_gone, f"{len(lost)} of {len(saved)} names were lost; the rest has gone: {is_rest_gone}"
+
+
+@case("A3300")
+def fs_rm_leaves_a_directory_that_was_moved_away_before_its_turn(cluster, a, _):
+    return removal_beside_a_move(cluster, a, "b")
+
+
+@case("A3300")
+def fs_rm_leaves_the_rest_of_a_directory_that_is_moved_away_in_its_turn(cluster, a, _):
+    return removal_beside_a_move(cluster, a, "a")
+
+
+def imported_and_then_rewritten(cluster):
+    (file := cluster.folder / "source/results/table").parent.mkdir(parents=True)
+    file.write_text("as published"), file.chmod(0o644)
+    imports(cluster, cluster.folder / "source", path="/lab")
+    file.write_bytes(os.urandom(MIB) * 48)
+
+
+def second_import_beside(cluster, node, act, *options):
+    """The user acts while the new contents are being copied. Returns the import's status."""
+    imported_and_then_rewritten(cluster)
+    words = ["import", ":/lab", "--tree", cluster.folder / "source", *options]
+    with paused_once(cluster, lambda: any(node.glob("lab/.rankfs-import-*/*")), *words) as command:
+        staged((node / "lab/results/table").stat().st_size < MIB, "the copying was too quick")
+        act(node / "lab/results/table")
+    return command.returncode
+
+
+def import_beside_a_move(cluster, node, *options):
+    status = second_import_beside(cluster, node, lambda file: file.parent.rename(node / "saved"), *options)
+    size = (node / "saved/table").stat().st_size
+    return status == 1 and size < MIB, f"it exited with {status}, and the saved file has {size} bytes"
+
+
+@case("A3302")
+def an_import_replaces_nothing_in_a_directory_that_was_moved_away(cluster, a, _):
+    return import_beside_a_move(cluster, a)
+
+
+@case("A3302")
+def nor_does_an_import_that_overwrites_replace_what_was_moved_away(cluster, a, _):
+    return import_beside_a_move(cluster, a, "--overwrite")
+
+
+@case("H3308")
+def an_import_undoes_no_chmod_that_is_made_while_it_copies(cluster, a, _):
+    status = second_import_beside(cluster, a, lambda file: file.chmod(0o600))
+    mode = stat.S_IMODE((a / "lab/results/table").stat().st_mode)
+    return (status, mode) == (1, 0o600), f"it exited with {status}, and the mode is {mode:o}"
+
+
+@case("H3308")
+def an_import_undoes_no_attribute_that_is_set_while_it_copies(cluster, a, _):
+    status = second_import_beside(cluster, a, lambda file: os.setxattr(file, "user.sample", b"NA12878"))
+    found = os.listxattr(a / "lab/results/table")
+    return (status, found) == (1, ["user.sample"]), f"it exited with {status}, and the file has {found}"
+
+
+@case("A3303")
+def an_import_spares_an_open_file_that_a_listing_has_brought(cluster, a, b):
+    (
+        (source := cluster.folder / "source").mkdir(),
+        (source / "state").write_text("old"),
+        (source / "idle").write_text("old"),
+    )
+    (listing := cluster.folder / "listing").write_bytes(subprocess.check_output(["find", source, "-printf", LISTING]))
+    run(cluster, "import", "/lab", "--listing", listing)
+    with open(os.open(a / "lab/state", os.O_WRONLY), "w") as job:
+        fcntl.flock(job, fcntl.LOCK_EX)
+        totals, _ = imports(cluster, source, path="/lab")
+        job.truncate(0), job.write("the job's result")
+    found = [(b / "lab" / name).read_text() for name in ("state", "idle")]
+    return found == ["the job's result", "old"] and totals["failed"] == 1, f"{found}; {totals}"
+
+
+@case("H3307")
+def an_import_gives_no_file_the_rights_of_its_former_link(cluster, a, _):
+    """Both orders are tried, since it depends on which of the two names is met first."""
+    (source := cluster.folder / "source").mkdir()
+    pairs = [
+        (source / f"{number}-{one}", source / f"{number}-{other}") for number in range(4) for one, other in ("ab", "cd")
+    ]
+    for number, (one, other) in enumerate(pairs):
+        one.write_text(f"genome {number}"), one.chmod(0o440), os.link(one, other)
+    imports(cluster, source, path="/lab")
+    for number, pair in enumerate(pairs):
+        subprocess.run(["cp", "-p", pair[number % 2], source / "new"], check=True)
+        os.chown(source / "new", 2000, 2000), (source / "new").chmod(0o664), (source / "new").rename(pair[number % 2])
+    totals, _ = imports(cluster, source, path="/lab")
+
+    def rights(top):
+        return {path.name: (path.stat().st_uid, path.stat().st_mode) for path in top.iterdir()}
+
+    wrong = sorted(set(rights(a / "lab").items()) - set(rights(source).items()))
+    return not wrong and not totals["failed"], f"wrong: {wrong}; {totals}"
+
+
+@case("A3309")
+def a_removed_name_stays_away_after_a_run_at_which_the_source_lacked_it(cluster, a, _):
+    (source := cluster.folder / "source/volume").mkdir(parents=True), (source / "withdrawn").write_text("consent")
+    imports(cluster, source.parent, path="/lab")
+    (a / "lab/volume/withdrawn").unlink(), sync(a / "lab/volume")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "none", source], check=True)
+    try:
+        imports(cluster, source.parent, path="/lab")
+    finally:
+        subprocess.run(["umount", source], check=True)
+    imports(cluster, source.parent, path="/lab")
+    return not os.listdir(a / "lab/volume"), f"it has {os.listdir(a / 'lab/volume')}"
