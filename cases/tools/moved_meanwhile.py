@@ -120,24 +120,17 @@ def an_import_spares_an_open_file_that_a_listing_has_brought(cluster, a, b):
 
 @case("H3307")
 def an_import_gives_no_file_the_rights_of_its_former_link(cluster, a, _):
-    """Both orders are tried, since it depends on which of the two names is met first."""
-    (source := cluster.folder / "source").mkdir()
-    pairs = [
-        (source / f"{number}-{one}", source / f"{number}-{other}") for number in range(4) for one, other in ("ab", "cd")
-    ]
-    for number, (one, other) in enumerate(pairs):
-        one.write_text(f"genome {number}"), one.chmod(0o440), os.link(one, other)
+    """The name that has been parted from the other lies higher up, and so is met first."""
+    source, archived = cluster.folder / "source", "a/b/c/d/e/f/g/h/i/j/sample.bam"
+    (source / archived).parent.mkdir(parents=True), (source / archived).write_text("reads")
+    (source / archived).chmod(0o440), os.link(source / archived, source / "shared.bam")
     imports(cluster, source, path="/lab")
-    for number, pair in enumerate(pairs):
-        subprocess.run(["cp", "-p", pair[number % 2], source / "new"], check=True)
-        os.chown(source / "new", 2000, 2000), (source / "new").chmod(0o664), (source / "new").rename(pair[number % 2])
+    script = "cp -p shared.bam new && mv new shared.bam && chown 2000:2000 shared.bam && chmod 664 shared.bam"
+    subprocess.run(["sh", "-c", script], cwd=source, check=True)
     totals, _ = imports(cluster, source, path="/lab")
-
-    def rights(top):
-        return {path.name: (path.stat().st_uid, path.stat().st_mode) for path in top.iterdir()}
-
-    wrong = sorted(set(rights(a / "lab").items()) - set(rights(source).items()))
-    return not wrong and not totals["failed"], f"wrong: {wrong}; {totals}"
+    found = [(a / "lab" / name).stat() for name in (archived, "shared.bam")]
+    rights = [f"{it.st_uid}:{stat.S_IMODE(it.st_mode):o}" for it in found]
+    return rights == ["0:440", "2000:664"] and not totals["failed"], f"{rights}; {totals}"
 
 
 @case("A3309")

@@ -2,6 +2,7 @@
 //! `threads` keeps librados from aborting it.
 
 mod allocator;
+mod allocator;
 mod commands;
 mod threads;
 mod web;
@@ -14,9 +15,6 @@ use rankfs_proto::level::RELEASE;
 
 /// What `--version` prints, and `status` shows of each daemon.
 static BUILD: LazyLock<String> = LazyLock::new(|| format!("{RELEASE} ({})", env!("RANKFS_COMMIT")));
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     match Cli::from_arguments().run() {

@@ -68,12 +68,14 @@ pub fn start(activity: Activity, metadata: SharedStore) {
 }
 
 /// A panic, an overflow of the stack and a failed allocation all abort. If a task is running, this makes that look like a
-/// hang for long enough that the watchdog reports it. A signal from outside ends the process too, and accuses no task.
+/// hang for long enough that the watchdog reports it. A signal from outside ends the process too, and accuses no task. Nor does
+/// a lack of memory for a small allocation.
 #[expect(unsafe_code, reason = "a signal handler")]
 fn linger_on_abort(activity: Activity) {
     let linger = move |signal: &libc::siginfo_t| {
         // Only `abort` sends it to one thread.
-        let mut looks = if signal.si_code == libc::SI_TKILL { LOOKS_BEFORE_ABORT } else { 0 };
+        let is_a_crash = signal.si_code == libc::SI_TKILL && !crate::allocator::has_run_out();
+        let mut looks = if is_a_crash { LOOKS_BEFORE_ABORT } else { 0 };
         IS_ABORTING.store(looks > 0, Relaxed);
         while looks > 0 && activity.is_in_a_task() {
             thread::sleep(LOOK_EVERY);
