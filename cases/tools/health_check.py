@@ -270,3 +270,19 @@ def a_node_stays_drained_until_its_second_mount_is_back_too(cluster, a, b):
     site.check()
     seen = f"while it could not be mounted, the reason was {early!r}; now it is {site.state()!r}"
     return early != "none" and site.state() == "none" and a.is_mount() and b.is_mount(), seen
+
+
+@case("E3319")
+def a_job_that_is_cancelled_after_the_check_has_listed_it_stays_cancelled(cluster, a, _):
+    site = Site(cluster, a)
+    job = site.submit("-w", "broken")
+    (squeue := site.folder / "bin/squeue").parent.mkdir()
+    squeue.write_text(
+        f'#!/bin/sh\nlisted=$({shutil.which("squeue")} "$@")\n'
+        f"if mkdir {site.folder}/once 2>/dev/null; then\n"
+        f'  scancel {job}; while [ -n "$({shutil.which("squeue")} -h -j {job})" ]; do sleep 0.2; done\n'
+        'fi\n[ -z "$listed" ] || echo "$listed"\n'
+    )
+    squeue.chmod(0o755), site.kill_mount(), site.check()
+    jobs = site.jobs()
+    return jobs == {job: "CANCELLED"}, str(jobs)

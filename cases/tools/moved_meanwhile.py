@@ -8,7 +8,7 @@ import stat
 import subprocess
 
 from library.commands import LISTING, imports, names, run
-from library.rig import MIB, case, staged, sync
+from library.rig import MIB, case, expected_to_fail, staged, sync
 
 
 @contextlib.contextmanager
@@ -145,3 +145,28 @@ def a_removed_name_stays_away_after_a_run_at_which_the_source_lacked_it(cluster,
         subprocess.run(["umount", source], check=True)
     imports(cluster, source.parent, path="/lab")
     return not os.listdir(a / "lab/volume"), f"it has {os.listdir(a / 'lab/volume')}"
+
+
+def import_after_a_listing(cluster, node, act):
+    (source := cluster.folder / "source").mkdir()
+    for name, text in {"touched": "private", "empty": "", "untouched": "public"}.items():
+        (source / name).write_text(text), (source / name).chmod(0o644)
+    (listing := cluster.folder / "listing").write_bytes(subprocess.check_output(["find", source, "-printf", LISTING]))
+    run(cluster, "import", "/lab", "--listing", listing)
+    act(node / "lab/touched"), act(node / "lab/empty")
+    imports(cluster, source, path="/lab")
+    assert (node / "lab/untouched").read_text() == "public"
+    return {path.name: f"{stat.S_IMODE(path.stat().st_mode):o}" for path in (node / "lab").iterdir()}
+
+
+@case("H3320")
+def an_import_after_a_listing_undoes_no_chmod(cluster, a, _):
+    modes = import_after_a_listing(cluster, a, lambda file: file.chmod(0o600))
+    return modes == {"touched": "600", "empty": "600", "untouched": "644"}, str(modes)
+
+
+@case("H3320")
+@expected_to_fail
+def an_import_after_a_listing_brings_back_no_removed_name(cluster, a, _):
+    found = list(import_after_a_listing(cluster, a, os.unlink))
+    return found == ["untouched"], str(found)

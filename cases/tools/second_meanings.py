@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 from library.commands import names, run
+from library.mounts import mount_with
 from library.rig import case, fails
 
 
@@ -110,3 +111,20 @@ def limits_that_are_set_at_once_both_stay(cluster, a, _):
         [quota] = json.loads(run(cluster, "quota", "list", "--json"))["quotas"]
         undone += [limit] * ((quota["max_bytes"], quota["max_files"]) != (limit, limit))
     return not undone, f"{len(undone)} of 12 pairs lost a limit"
+
+
+@case("G3321")
+def nosymfollow_is_taken_and_holds_through_a_remount(cluster, a, _):
+    (a / "file").touch(), (a / "link").symlink_to("file")
+    node = mount_with(cluster, "c", "nosymfollow")
+    run(cluster, "mount", node, "-o", "remount,noexec")
+    is_right = fails((node / "link").read_text) and os.readlink(node / "link") == "file"
+    return is_right and (node / "file").read_text() == "", "a link was not followed"
+
+
+@case("G3321")
+def the_rate_of_a_purge_is_read_like_any_count(cluster, a, _):
+    (a / "file").touch()
+    refused = cluster.run("find", "/", "--type", "file", "--delete", "--rate", "0").returncode
+    removed = run(cluster, "find", "/", "--type", "file", "--delete", "--rate", "5k").split()
+    return refused and removed == ["/file"], f"0 gave {refused}, and 5k removed {removed}"

@@ -35,6 +35,8 @@ pub enum MountOption {
     NoAtime,
     Sync,
     Async,
+    SymFollow,
+    NoSymFollow,
 }
 
 impl MountOption {
@@ -53,6 +55,8 @@ impl MountOption {
             MountOption::NoAtime => ("noatime", MountFlags::NOATIME, true),
             MountOption::Sync => ("sync", MountFlags::SYNCHRONOUS, true),
             MountOption::Async => ("async", MountFlags::SYNCHRONOUS, false),
+            MountOption::SymFollow => ("symfollow", MountFlags::NOSYMFOLLOW, false),
+            MountOption::NoSymFollow => ("nosymfollow", MountFlags::NOSYMFOLLOW, true),
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{callers, fuse::attach::kernel_always_asks_for_lists};
 
 /// These are for mount(8), or tune what only a local file system has.
 const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser owner noowner group nogroup comment \
-    lazytime nolazytime iversion noiversion norelatime nostrictatime nomand silent loud symfollow";
+    lazytime nolazytime iversion noiversion norelatime nostrictatime nomand silent loud";
 
 /// Whose times of access a mount's reads move.
 #[derive(Clone, Copy)]
@@ -230,6 +230,8 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
         "noatime" => (NoAtime, Atime),
         "sync" | "dirsync" => (Sync, Async),
         "async" => (Async, Sync),
+        "symfollow" => (SymFollow, NoSymFollow),
+        "nosymfollow" => (NoSymFollow, SymFollow),
         _ => return None,
     })
 }

@@ -1,7 +1,4 @@
-//! The program's allocator, which remembers that memory has run out.
-//!
-//! A failed allocation aborts, as a panic does. But a small one fails in whichever task happens to be running, and a successor
-//! must not take that task for the cause.
+//! The program's allocator: mimalloc, with a note of whether memory has run out.
 
 #![expect(unsafe_code, reason = "an allocator")]
 
@@ -12,13 +9,25 @@ use std::{
 
 use mimalloc::MiMalloc;
 
+/// As numbered in `mimalloc.h`. Its crate has no name for it.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 /// No sound task asks for this much at once.
 const SUSPECT_BYTES: usize = 64 << 20;
 
 static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
 
+/// A failed allocation aborts, as a panic does. But a small one fails in whichever task happens to be running, and a successor
+/// must not take that task for the cause.
 pub fn has_run_out() -> bool {
     HAS_RUN_OUT.load(Relaxed)
+}
+
+/// Keeps a mount's allocator from handing a stream's buffers back to the kernel each second, only to fault them in again.
+/// See journal 201.
+pub fn keep_buffers() {
+    // SAFETY: it takes only numbers.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, PURGE_DELAY_MS) }
 }
 
 struct Allocator;

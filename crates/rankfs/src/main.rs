@@ -2,7 +2,6 @@
 //! `threads` keeps librados from aborting it.
 
 mod allocator;
-mod allocator;
 mod commands;
 mod threads;
 mod web;

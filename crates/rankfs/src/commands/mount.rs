@@ -57,7 +57,7 @@ pub struct Args {
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
-    /// As for mount(8): ro, noatime, nodiratime, noexec, suid and sync. Also:
+    /// As for mount(8): ro, noatime, nodiratime, noexec, nosymfollow, suid and sync. Also:
     ///   [no]allow_other          Let every user in. Root's mounts do by default
     ///   dev                      Allow devices
     ///   noacl                    Faster on some kernels, if nobody uses access control lists

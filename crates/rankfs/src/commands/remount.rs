@@ -10,7 +10,7 @@ use super::replace;
 
 const THE_KERNELS: [&str; 8] = ["ro", "rw", "dev", "nodev", "suid", "nosuid", "exec", "noexec"];
 /// The kernel has these too, and would drop any that it is not given again.
-const SHARED_WITH_THE_KERNEL: [&str; 3] = ["noatime", "nodiratime", "sync"];
+const SHARED_WITH_THE_KERNEL: [&str; 4] = ["noatime", "nodiratime", "sync", "nosymfollow"];
 
 /// `options` has those of the mount's line in fstab, which mount(8) adds.
 pub fn run(path: &Path, options: &[String]) -> Result<()> {
