@@ -132,7 +132,9 @@ pub fn mount_on_block_device(
 fn mount_by_fusermount(path: &Path, config: &Config) -> io::Result<OwnedFd> {
     let source = config.source.replace('\\', "\\\\").replace(',', "\\,");
     let mut words = format!("fsname={source},subtype={}{}", config.subtype, config.own_words());
-    config.options.iter().for_each(|option| words.extend([",", option.meaning().0]));
+    // That is the default, and older releases of `fusermount3` refuse the word.
+    let options = config.options.iter().filter(|&&option| option != MountOption::SymFollow);
+    options.for_each(|option| words.extend([",", option.meaning().0]));
     let (ours, theirs) = UnixStream::pair()?;
     let output = Command::new("fusermount3")
         .args(["-o", &words, "--"])
