@@ -14,9 +14,20 @@ impl LocalCluster {
     /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
     /// the nodes, and returns those that were running already.
     pub async fn start_missing(&self) -> Result<Vec<String>> {
+        self.start_missing_after(async { Ok(()) }).await
+    }
+
+    /// The same. If no node is running, `preparation` comes first, once the store is up.
+    pub async fn start_missing_after(
+        &self,
+        preparation: impl Future<Output = Result<()>>,
+    ) -> Result<Vec<String>> {
         self.start_store().await?;
         let (running, down): (Vec<_>, Vec<_>) =
             self.nodes().into_iter().partition(|name| self.pid(name).is_some());
+        if running.is_empty() {
+            preparation.await?;
+        }
         down.iter().try_for_each(|name| self.launch_node(name)).map(|()| running)
     }
 

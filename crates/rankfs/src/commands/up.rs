@@ -40,7 +40,8 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let store = args.store.choice()?;
     let _only_one = LocalCluster::lock(dir)?;
-    let cluster = if ClusterConfig::path(dir).exists() {
+    let exists = ClusterConfig::path(dir).exists();
+    let cluster = if exists {
         let cluster = LocalCluster::open(dir, Launch::lasting()?)?;
         check_store(&cluster, store)?;
         ensure!(
@@ -49,14 +50,6 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             dir.display(),
             cluster.racks()
         );
-        if cluster.nodes().iter().all(|name| cluster.pid(name).is_none()) {
-            cluster.start_store().await?;
-            if let Some(level) = super::upgrade::raise_stopped(dir).await? {
-                eprintln!(
-                    "rankfs: the cluster has been raised from level {level}, which this release cannot serve"
-                );
-            }
-        }
         cluster
     } else {
         let usual = Plan::default();
@@ -65,7 +58,15 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let plan = Plan { ranks, standbys, racks, store: store.unwrap_or_default(), ..usual };
         LocalCluster::create(dir, plan, Launch::lasting()?).await?
     };
-    let found = cluster.start_missing().await?;
+    let raise = async {
+        if exists && let Some(level) = super::upgrade::raise_stopped(dir).await? {
+            eprintln!(
+                "rankfs: the cluster has been raised from level {level}, which this release cannot serve"
+            );
+        }
+        Ok(())
+    };
+    let found = cluster.start_missing_after(raise).await?;
     let status = tokio::select! {
         status = serve(&cluster, &args, found) => status?,
         never = explain_delay(&cluster) => match never {},
