@@ -27,7 +27,7 @@ pub struct Check {
     pub may_be_final: bool,
     /// It is for a user of an overlay, though the request has the ids of whoever mounted that.
     pub is_for_an_overlays_user: bool,
-    /// An overlay asks for itself, and goes on to a request of its own.
+    /// An overlay asks for itself, with the rights of whoever mounted it, as it looks a name up or opens something.
     pub is_an_overlays_own: bool,
     /// It would remove or rename something in the directory.
     pub takes_a_name: bool,
@@ -52,15 +52,20 @@ impl Check {
         }
         let call = SystemCall::of_writer(thread).await.ok();
         let is_for_an_overlays_user = stack.is_in_any(&[" ovl_permission"]);
+        let is_an_overlays_own = stack.is_under_an_overlay() && !is_for_an_overlays_user;
         Ok(Some(Check {
-            wanted: if stack.walks() {
+            wanted: if is_an_overlays_own {
+                let searches =
+                    stack.is_in_any(&["lookup", "link_path_walk"]) && !stack.is_in_any(&["getxattr"]);
+                Some(if kind == Kind::Directory && searches { EXECUTE } else { READ })
+            } else if stack.walks() {
                 Some(EXECUTE)
             } else {
                 call.and_then(|call| wanted_by(call, &stack, kind))
             },
             may_be_final: stack.walks() || stack.is_in_any(&FINAL),
             is_for_an_overlays_user,
-            is_an_overlays_own: stack.is_under_an_overlay() && !is_for_an_overlays_user,
+            is_an_overlays_own,
             takes_a_name: !stack.walks() && stack.is_in_any(&["unlink", "rmdir", "rename"]),
             renames: stack.is_locked_for_rename(),
             goes_by_real_ids: stack.is_in_any(&["faccessat", "sys_access"])

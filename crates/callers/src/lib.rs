@@ -57,7 +57,7 @@ pub use self::{
         is_in_close, may_ask_about_rights, open_flags, renames_without_replacing, rights_asked_about, seeks,
         syncs_the_machine, truncates_to,
     },
-    paths::{Named, climbs, levels_climbed, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
+    paths::{Climb, Named, climb_of, may_be_renaming, names_a_directory, paths_of_rename, unmounts},
     purposes::{Glance, Paths, Purpose, has_left, mode_asked_for},
     sight::{Blindness, can_trace, has_a_private_pid_namespace, prove_sight},
     stacks::{CHECK, Stack, checker_surely_waits_in, checker_waits_in, stack, waiting_in, waits_in},

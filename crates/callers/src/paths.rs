@@ -70,21 +70,38 @@ fn through_proc(pid: u32, start: i32, path: &[u8]) -> PathBuf {
     }
 }
 
-/// Whether any argument of its call is seen to be a path with `..` in it.
-pub async fn climbs(pid: u32) -> bool {
-    levels_climbed(pid).await > 0
+/// What the paths of a call do with `..`. Those in symbolic links do not show here.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Climb {
+    None,
+    OnTheWay,
+    /// One ends with that, and has led above its start.
+    AtTheEnd,
 }
 
-/// How often the one that has most has that. Any number may be right if the mount is too short of descriptors to look.
-pub async fn levels_climbed(pid: u32) -> usize {
+/// By any argument that may be a path. All is possible if the mount is too short of descriptors to look.
+pub async fn climb_of(pid: u32) -> Climb {
     let arguments = match SystemCall::of(pid).await {
         Ok(call) => call.arguments,
-        Err(super::Unknown::Failed) => return usize::MAX,
-        Err(super::Unknown::Hidden) => return 0,
+        Err(super::Unknown::Failed) => return Climb::AtTheEnd,
+        Err(super::Unknown::Hidden) => return Climb::None,
     };
     let paths = paths_at(pid, [arguments[0], arguments[1], arguments[2], arguments[3]]).await;
-    let levels = |path: &Vec<u8>| path.split(|&byte| byte == b'/').filter(|name| name == b"..").count();
-    paths.iter().flatten().map(levels).max().unwrap_or(0)
+    paths.iter().flatten().map(|path| climb_in(path)).max().unwrap_or(Climb::None)
+}
+
+fn climb_in(path: &[u8]) -> Climb {
+    let (mut depth, mut leads_above, mut climb) = (0, false, Climb::None);
+    for name in path.split(|&byte| byte == b'/').filter(|name| !matches!(name, [] | [b'.'])) {
+        depth += if name == b".." { -1 } else { 1 };
+        leads_above |= depth < 0;
+        climb = match name {
+            b".." if leads_above => Climb::AtTheEnd,
+            b".." => Climb::OnTheWay,
+            _ => climb.min(Climb::OnTheWay),
+        };
+    }
+    climb
 }
 
 fn ends_with(path: &[u8], name: &[u8]) -> bool {

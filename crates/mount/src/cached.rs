@@ -172,6 +172,7 @@ impl Shared {
             || self.client.check_not_stopped().is_err()
             || self.is_root_squashed && caller.is_root()
             || self.client.knows_of_limits() && self.client.is_over_its_limit(caller)
+            || self.kernel.pauses().has_any()
             || self.bound_entries.is_awaited_by(caller.thread.0)
             || self.may_have_locked_a_directory(caller)
     }

@@ -1,6 +1,6 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{convert::identity, ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -25,7 +25,7 @@ use crate::{
     live::{Source, Xattr},
     sealed::NO_OPENING,
     serve::{Call, IfKilled, Shared},
-    snapshots::is_past,
+    snapshots::{self, is_past},
     stop::STATE,
 };
 
@@ -154,9 +154,14 @@ impl rankfs_fuse::Filesystem for Filesystem {
         }
         let (name, pid) = (name_of(name), req.pid());
         if self.0.past.may_have(dir, &name) {
-            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.find_in_past(dir, name.clone()));
+            let find = move |call: Call, name| call.find_in_past(dir, name);
+            let instead = move |it| snapshots::Found::Present(pid, Box::new(it));
+            return self.0.serve_anybody(req, reply, move |call| call.look_up_sparing_mounts((dir, name), find, instead));
         }
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));
+        let find = move |call: Call, name| call.find(dir, name);
+        self.0.serve_anybody(req, reply, move |call| {
+            call.look_up_sparing_mounts((dir, name), find, identity).map_ok(move |it| (pid, it))
+        });
     }
 
     fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32, reply: ReplyEntry) {
@@ -182,14 +187,16 @@ impl rankfs_fuse::Filesystem for Filesystem {
     fn unlink(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
         self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| {
-            call.clone().under_the_kernels_locks(call.unlink(dir, name.clone()))
+            let removal = call.clone().sparing_mounts(vec![(dir, name.clone())], call.clone().unlink(dir, name.clone()));
+            call.under_the_kernels_locks(removal)
         });
     }
 
     fn rmdir(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
         self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| {
-            call.clone().under_the_kernels_locks(call.rmdir(dir, name.clone()))
+            let removal = call.clone().sparing_mounts(vec![(dir, name.clone())], call.clone().rmdir(dir, name.clone()));
+            call.under_the_kernels_locks(removal)
         });
     }
 
@@ -197,7 +204,8 @@ impl rankfs_fuse::Filesystem for Filesystem {
               flags: RenameFlags, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
         self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| {
-            call.clone().under_the_kernels_locks(call.rename(from.clone(), to.clone(), flags))
+            let rename = call.clone().rename(from.clone(), to.clone(), flags);
+            call.clone().under_the_kernels_locks(call.sparing_mounts(vec![from.clone(), to.clone()], rename))
         });
     }
 

@@ -59,6 +59,21 @@ fn is_recent(ended_at: Option<Instant>) -> bool {
     ended_at.is_none_or(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
 }
 
+impl Departures {
+    /// For an entry that a look-up has moved.
+    pub fn note(&self, place: (INodeNo, Name), id: INodeNo) {
+        self.insert(place, (id, Some(Instant::now())));
+    }
+
+    fn insert(&self, place: (INodeNo, Name), renamed: Renamed) {
+        let mut departures = self.0.lock();
+        if departures.len().is_multiple_of(SWEEP_EVERY) {
+            departures.retain(|_, (_, ended_at)| is_recent(*ended_at));
+        }
+        departures.insert(place, renamed);
+    }
+}
+
 impl Kernel {
     /// None unless the kernel has a directory at this name, or that file.
     pub fn begin_departure(
@@ -67,11 +82,7 @@ impl Kernel {
         open_file: Option<INodeNo>,
     ) -> Option<Departure<'_>> {
         let id = open_file.or_else(|| self.inodes.directory_at(&place))?;
-        let mut departures = self.departures.0.lock();
-        if departures.len().is_multiple_of(SWEEP_EVERY) {
-            departures.retain(|_, (_, ended_at)| is_recent(*ended_at));
-        }
-        departures.insert(place.clone(), (id, None));
+        self.departures.insert(place.clone(), (id, None));
         Some(Departure { departures: &self.departures, place })
     }
 

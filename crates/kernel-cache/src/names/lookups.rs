@@ -31,6 +31,15 @@ struct Shard {
     left_by_sweep: usize,
 }
 
+impl Shard {
+    fn sweep(&mut self) {
+        if self.by_thread.len() > 2 * self.left_by_sweep + SWEEP_AFTER {
+            self.by_thread.retain(|&pid, _| callers::exists(pid));
+            self.left_by_sweep = self.by_thread.len();
+        }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LastLookup {
@@ -45,6 +54,26 @@ struct LastLookup {
     since: Since,
     /// The node ids that the thread was given at its last two names, the later first.
     given: [Option<((INodeNo, Name), INodeNo)>; 2],
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    watch: Option<Box<Watch>>,
+}
+
+/// What must be seen to if a thread's next request is about a directory, and is no look-up.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Watch {
+    pub step: NextStep,
+    /// The call in which it was. None if that is unknown.
+    pub call: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub enum NextStep {
+    /// It has passed the check of a directory that may have left its parent. A request about one of these has come by `..`.
+    Climbs { from: INodeNo, parents: Vec<INodeNo> },
+    /// Its look-up has had the kernel try to move this directory. If that has failed, it walks again.
+    Moves { id: INodeNo, must_succeed: bool },
 }
 
 /// The old name of a rename, what it held, and when that was asked.
@@ -104,16 +133,20 @@ impl LastLookups {
         asked_at: Instant,
     ) -> Option<Entry> {
         let mut shard = self.shard(pid);
-        if shard.by_thread.len() > 2 * shard.left_by_sweep + SWEEP_AFTER {
-            shard.by_thread.retain(|&pid, _| callers::exists(pid));
-            shard.left_by_sweep = shard.by_thread.len();
-        }
+        shard.sweep();
         let last = shard.by_thread.get_mut(&pid);
         let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
         let sent_after = last.as_ref().map(|last| last.asked_at);
         let given = last.map(|last| mem::take(&mut last.given)).unwrap_or_default();
-        let lookup =
-            LastLookup { place: (place.0, place.1.clone()), found, asked_at, sent_after, since, given };
+        let lookup = LastLookup {
+            place: (place.0, place.1.clone()),
+            found,
+            asked_at,
+            sent_after,
+            since,
+            given,
+            watch: None,
+        };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
     }
@@ -201,12 +234,37 @@ impl Kernel {
         }
     }
 
-    /// Whether the thread has asked nothing since a look-up. None if that has misled it.
+    /// Whether the thread has asked nothing since a look-up. None if that has misled it, or if it is [watched](Watch).
     pub fn has_only_looked_up(&self, pid: u32) -> Option<bool> {
-        match self.last_lookups.shard(pid).by_thread.get(&pid).map(|last| &last.since) {
-            Some(Since::Misled(..)) => None,
-            since => Some(matches!(since, Some(Since::Nothing(_)))),
+        match self.last_lookups.shard(pid).by_thread.get(&pid) {
+            Some(LastLookup { since: Since::Misled(..), .. } | LastLookup { watch: Some(_), .. }) => None,
+            last => Some(matches!(last, Some(LastLookup { since: Since::Nothing(_), .. }))),
         }
+    }
+
+    /// The thread must be waiting for its answer.
+    pub async fn watch(&self, pid: u32, step: NextStep) {
+        let watch = Watch { step, call: callers::waiting_call(pid).await };
+        let blank = || LastLookup {
+            place: (INodeNo::ROOT, Name::default()),
+            found: None,
+            asked_at: Instant::now(),
+            sent_after: None,
+            since: Since::Other,
+            given: Default::default(),
+            watch: None,
+        };
+        let mut shard = self.last_lookups.shard(pid);
+        shard.sweep();
+        shard.by_thread.entry(pid).or_insert_with(blank).watch = Some(watch.into());
+    }
+
+    pub fn take_watch(&self, pid: u32) -> Option<Box<Watch>> {
+        self.last_lookups.shard(pid).by_thread.get_mut(&pid)?.watch.take()
+    }
+
+    pub(crate) fn is_watched(&self, pid: u32) -> bool {
+        self.last_lookups.shard(pid).by_thread.get(&pid).is_some_and(|last| last.watch.is_some())
     }
 
     /// Fails the request that follows such a look-up, and first makes the thread walk again. But its call may have ended

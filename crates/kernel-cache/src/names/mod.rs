@@ -7,6 +7,7 @@ pub mod links;
 pub mod loans;
 pub mod lookups;
 pub mod moves;
+pub mod pauses;
 pub mod permissions;
 pub mod stale;
 pub mod stand_ins;

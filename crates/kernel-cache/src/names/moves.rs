@@ -1,24 +1,28 @@
 //! What is known of the kernel's own moves of its entries, which follow other clients' renames.
 
 use std::{
+    collections::VecDeque,
     ffi::OsStr,
-    io,
+    io, mem,
     os::unix::ffi::OsStrExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::OnceLock,
     time::{Duration, Instant},
 };
 
-use rankfs_client::saving::ages;
+use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Ino, Name};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use super::lookups::NextStep;
 use crate::parts::Parts;
 use crate::{Kernel, Place, Position};
 
 const ALIAS: &str = ".rankfs-moved-";
+/// Places that are in doubt can form a circle.
+const MAX_STEPS_UP: usize = 1 << 16;
 
 /// Nobody can guess it, and so take the name first, or lay it in the helper's way.
 pub fn alias_of(id: INodeNo) -> String {
@@ -46,6 +50,12 @@ pub(crate) fn aliased(name: &[u8]) -> Option<INodeNo> {
 pub(crate) struct Moves {
     /// Where it still is if the kernel has failed to move it here.
     pub came_from: Option<Position>,
+    /// All the other places where it may be, after any number of tries.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former_places: Vec<(INodeNo, Name)>,
+    /// It is known to have been removed from this very parent, which so stays its `..`.
+    #[serde(skip_serializing_if = "is_default")]
+    is_removed_in_place: bool,
     /// The kernel does not say whether it has moved an entry.
     pub is_in_doubt: bool,
     /// The kernel may have dropped its entry, as when a look-up has not found it here. The next one that does brings that back.
@@ -76,6 +86,48 @@ impl Kernel {
         let directories = self.inodes.directories.lock();
         let id = directories.at(&(dir, name.clone()))?;
         Some((id, directories.position(id)?.ino))
+    }
+
+    /// The same, or the one that it still has there if it has failed to move that away.
+    pub fn possible_directory_at(&self, dir: INodeNo, name: &Name) -> Option<(INodeNo, Ino)> {
+        let directories = self.inodes.directories.lock();
+        let id = directories.may_be_at(&(dir, name.clone()))?;
+        Some((id, directories.position(id)?.ino))
+    }
+
+    /// Each directory to which the kernel may take `..` of this one.
+    pub fn possible_parents(&self, id: INodeNo) -> Vec<INodeNo> {
+        self.inodes.directories.lock().possible_places(id).into_iter().map(|(parent, _)| parent).collect()
+    }
+
+    /// For a walk along this path that has failed with ESTALE: the parents from which the kernel may have failed to move an entry.
+    pub fn old_parents_along(&self, path: &Path) -> Vec<INodeNo> {
+        let step = |dir: &mut INodeNo, name: &OsStr| {
+            *dir = self.possible_directory_at(*dir, &Name::new(name.as_bytes()))?.0;
+            Some(*dir)
+        };
+        let old_parents = |id| self.possible_parents(id).into_iter().skip(1);
+        path.iter().scan(INodeNo::ROOT, step).flat_map(old_parents).collect()
+    }
+
+    pub fn note_removed_from(&self, parent: INodeNo, dir: Ino) {
+        let mut directories = self.inodes.directories.lock();
+        if let Some(id) = directories.id_under(parent, dir) {
+            directories.moves.entry(id).or_default().is_removed_in_place = true;
+        }
+    }
+
+    pub fn is_removed_from(&self, parent: INodeNo, id: INodeNo) -> bool {
+        let directories = self.inodes.directories.lock();
+        directories.position(id).is_some_and(|at| at.parent == parent)
+            && directories.moves.get(&id).is_some_and(|moves| moves.is_removed_in_place)
+    }
+
+    /// Whether the kernel may keep an `flock` with this node id.
+    pub fn is_locked_directory(&self, id: INodeNo) -> bool {
+        let Ok(handle) = self.handle(id) else { return false };
+        let first_opening = self.inodes.directories.lock().first_opening(handle.ino);
+        first_opening == Some(id) && self.has_flock(self.id(handle.ino))
     }
 
     /// The directory that this name is an alias of: for the helper, which makes it one, and for whoever has been told it by `getcwd`.
@@ -110,11 +162,24 @@ impl Kernel {
         Some(directories.position(directories.latest(dir)?)?.name.clone())
     }
 
-    /// Each path that the kernel may have for a directory.
+    /// Each path that the kernel may have for a directory, however long.
     pub fn directory_paths(&self, id: INodeNo) -> Vec<PathBuf> {
-        let old = self.inodes.directories.lock().moves.get(&id).and_then(|moves| moves.came_from.clone());
-        let old = old.and_then(|old| Some(self.directory_path(old.parent)?.join(old.os_name())));
-        self.directory_path(id).into_iter().chain(old).collect()
+        let directories = self.inodes.directories.lock();
+        let (mut paths, mut ways_up) = (Vec::new(), VecDeque::from([(id, Vec::<Name>::new())]));
+        for _ in 0..MAX_STEPS_UP {
+            let Some((at, mut names)) = ways_up.pop_front() else { break };
+            if at == INodeNo::ROOT {
+                paths.push(names.iter().rev().map(|name| OsStr::from_bytes(name)).collect());
+                continue;
+            }
+            let mut places = directories.possible_places(at);
+            while let Some((parent, name)) = places.pop() {
+                let mut below = if places.is_empty() { mem::take(&mut names) } else { names.clone() };
+                below.push(name);
+                ways_up.push_back((parent, below));
+            }
+        }
+        paths
     }
 
     /// The id that a directory has under another parent, unless the kernel has this parent below it.
@@ -168,8 +233,11 @@ impl Kernel {
     }
 
     /// The thread is about to be given a directory that the kernel must move. If that fails, it walks again unannounced.
-    pub async fn note_attempt(&self, pid: u32) {
+    pub async fn note_attempt(&self, pid: u32, id: INodeNo, must_succeed: bool) {
         self.moving.add(pid).await;
+        if !self.is_the_helper(pid) {
+            self.watch(pid, NextStep::Moves { id, must_succeed }).await;
+        }
     }
 
     /// The thread looks up a directory whose place is in doubt. If its own attempt has just failed, this is its second walk,
@@ -178,20 +246,22 @@ impl Kernel {
         self.told_stale.add_if_among(&self.moving, pid).await;
     }
 
-    /// The thread asks about the directory that it has just looked up at this place, so the kernel has it there.
+    /// The thread asks about the directory that it has just looked up at this place, so the kernel has it there. That proves
+    /// nothing after a try to move it, since a second walk may begin in that very directory.
     pub(crate) fn note_reached(&self, pid: u32, id: INodeNo, place: &(INodeNo, Name)) {
         if self.is_in_doubt(id)
             && self.position(id).is_some_and(|at| (at.parent, &at.name) == (place.0, &place.1))
         {
             self.moving.remove(pid);
-            self.confirm_place(id);
+            if !self.is_watched(pid) {
+                self.confirm_place(id);
+            }
         }
     }
 
     pub fn confirm_place(&self, id: INodeNo) {
-        if let Some(moves) = self.inodes.directories.lock().moves.get_mut(&id) {
-            (moves.came_from, moves.is_in_doubt) = (None, false);
-        }
+        let mut directories = self.inodes.directories.lock();
+        directories.confirm_place(id).into_iter().for_each(|left| self.departures.note(left, id));
     }
 
     /// For a look-up which has shown that the kernel does not have it where it was last put.
@@ -201,7 +271,7 @@ impl Kernel {
             return;
         }
         match directories.moves.get_mut(&id).and_then(|moves| moves.came_from.take()) {
-            Some(old) => directories.put(id, old),
+            Some(old) => directories.put_in_doubt(id, old),
             None => directories.vacate(id),
         }
         directories.doubt_place(id);

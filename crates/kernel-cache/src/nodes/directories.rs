@@ -7,7 +7,7 @@
 //!
 //! The kernel keeps a directory's `flock` by itself, with the node id. So a locked one keeps its id, at that risk.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Instant};
+use std::{ffi::OsStr, mem, os::unix::ffi::OsStrExt, path::PathBuf, time::Instant};
 
 use rankfs_client::saving::ages;
 use rankfs_fuse::INodeNo;
@@ -26,6 +26,9 @@ pub struct Directories {
     positions: FxHashMap<INodeNo, Position>,
     by_inode: FxHashMap<(INodeNo, Ino), INodeNo>,
     by_name: FxHashMap<(INodeNo, Name), INodeNo>,
+    /// The names that directories may still have in the kernel, since their moves from there are in doubt.
+    #[serde(skip_serializing_if = "FxHashMap::is_empty")]
+    by_former_name: FxHashMap<(INodeNo, Name), INodeNo>,
     /// The id that each was last given.
     latest: FxHashMap<Ino, INodeNo>,
     pub(crate) moves: FxHashMap<INodeNo, Moves>,
@@ -104,24 +107,78 @@ impl Directories {
 
     /// The id for a directory that was found here: `usual`, unless the kernel has that under another parent.
     pub fn enter(&mut self, position: Position, usual: INodeNo, is_locked: impl Fn() -> bool) -> INodeNo {
-        let known = self.by_inode.get(&(position.parent, position.ino));
-        let id = match known.or_else(|| self.openings.get(&position.ino)?.first().filter(|_| is_locked())) {
-            Some(&id) => id,
-            None if !self.positions.contains_key(&usual) => usual,
-            None => self.spare_id(),
+        let id = match self.id_under(position.parent, position.ino) {
+            Some(id) => id,
+            None => match self.first_opening(position.ino).filter(|_| is_locked()) {
+                Some(id) => return self.enter_moved(id, position),
+                None if self.positions.contains_key(&usual) => self.spare_id(),
+                None => usual,
+            },
         };
+        // A new name under the same parent takes no lock. But it settles no earlier doubt.
+        if self.moves.get(&id).is_some_and(|moves| moves.is_in_doubt) {
+            return self.enter_moved(id, position);
+        }
         self.put(id, position);
         id
     }
 
     pub fn enter_moved(&mut self, id: INodeNo, position: Position) -> INodeNo {
-        let old = self.positions.get(&id).filter(|old| **old != position).cloned();
-        self.put(id, position);
-        if old.is_some() {
-            self.moves.entry(id).or_default().came_from = old;
-            self.doubt_place(id);
+        match self.positions.get(&id).filter(|old| **old != position).cloned() {
+            Some(old) => {
+                self.put_in_doubt(id, position);
+                self.moves.entry(id).or_default().came_from = Some(old);
+            }
+            None => self.put(id, position),
         }
         id
+    }
+
+    /// The kernel may have it here, or at any place that it has had since one was last confirmed.
+    pub(crate) fn put_in_doubt(&mut self, id: INodeNo, position: Position) {
+        let mut former = self.possible_places(id);
+        former.retain(|(parent, name)| (*parent, name) != (position.parent, &position.name));
+        let named: Vec<_> =
+            former.iter().filter(|place| self.may_be_at(place) == Some(id)).cloned().collect();
+        self.put(id, position);
+        self.by_former_name.extend(named.into_iter().map(|place| (place, id)));
+        self.moves.entry(id).or_default().former_places = former;
+        self.doubt_place(id);
+    }
+
+    /// The kernel surely has it where this table does. Gives the names that it has thus been seen to have left.
+    pub(crate) fn confirm_place(&mut self, id: INodeNo) -> Vec<(INodeNo, Name)> {
+        let Some(moves) = self.moves.get_mut(&id).filter(|moves| moves.is_in_doubt) else {
+            return Vec::new();
+        };
+        (moves.came_from, moves.is_in_doubt) = (None, false);
+        // A search for mounts that began during the doubt may have either path.
+        self.last_move = Some(Instant::now());
+        self.take_former_names(id)
+    }
+
+    fn take_former_names(&mut self, id: INodeNo) -> Vec<(INodeNo, Name)> {
+        let mut former =
+            self.moves.get_mut(&id).map(|it| mem::take(&mut it.former_places)).unwrap_or_default();
+        former.retain(|place| self.by_former_name.get(place) == Some(&id));
+        former.iter().for_each(|place| _ = self.by_former_name.remove(place));
+        former
+    }
+
+    /// Its own comes first.
+    pub(crate) fn possible_places(&self, id: INodeNo) -> Vec<(INodeNo, Name)> {
+        let own = self.positions.get(&id).map(|position| (position.parent, position.name.clone()));
+        let former = self.moves.get(&id).into_iter().flat_map(|moves| moves.former_places.iter().cloned());
+        own.into_iter().chain(former).collect()
+    }
+
+    /// The directory that the kernel has at this name, or still has if it has failed to move that away.
+    pub(crate) fn may_be_at(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
+        self.at(place).or_else(|| self.by_former_name.get(place).copied())
+    }
+
+    pub(crate) fn first_opening(&self, ino: Ino) -> Option<INodeNo> {
+        self.openings.get(&ino)?.first().copied()
     }
 
     /// No look-up is to get this id for being at its place.
@@ -218,6 +275,7 @@ impl Directories {
     /// The kernel now has something else under this name, so a rename of it moves no directory.
     pub fn note_no_directory(&mut self, place: (INodeNo, Name)) {
         self.by_name.remove(&place);
+        self.by_former_name.remove(&place);
     }
 
     /// Follows a rename that the kernel made, in which its entries keep their ids.
@@ -242,6 +300,7 @@ impl Directories {
 
     pub fn forget(&mut self, id: INodeNo) {
         self.vacate(id);
+        self.take_former_names(id);
         self.moves.remove(&id);
         if let Some(Position { ino, .. }) = self.positions.remove(&id)
             && self.latest.get(&ino) == Some(&id)
@@ -269,7 +328,9 @@ impl Directories {
         if !is_an_alias {
             self.by_inode.insert((position.parent, position.ino), id);
         }
-        self.by_name.insert((position.parent, position.name.clone()), id);
+        let place = (position.parent, position.name.clone());
+        self.by_former_name.remove(&place);
+        self.by_name.insert(place, id);
         self.positions.insert(id, position);
     }
 }

@@ -16,6 +16,7 @@ use crate::{
     Epoch, Found, Kernel, Node, SealedNode, Tree, helper,
     names::{
         links::{Links, with_spare_link},
+        pauses::Pauses,
         permissions::Permissions,
     },
     pages::{self, programs::Programs, truncations::Truncations},
@@ -36,6 +37,7 @@ pub(crate) struct Inodes {
     shards: [Mutex<Shard>; SHARDS],
     /// Locked before a shard.
     pub directories: Mutex<Directories>,
+    pub pauses: Pauses,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -160,8 +162,11 @@ impl Kernel {
             Node::HelperDirectory => helper::DIRECTORY,
             Node::Shared if core.kind == Kind::Directory => {
                 let usual = self.id(handle.ino);
-                directories
-                    .enter(Position { parent: dir, name, ino: handle.ino }, usual, || self.has_flock(usual))
+                let old = directories.id_under(dir, handle.ino).and_then(|id| directories.place(id));
+                let position = Position { parent: dir, name, ino: handle.ino };
+                let id = directories.enter(position, usual, || self.has_flock(usual));
+                old.into_iter().filter(|old| *old != found_as).for_each(|old| self.departures.note(old, id));
+                id
             }
             Node::Sealed => directories.enter_sealed(Position { parent: dir, name, ino: handle.ino }),
             Node::Shared | Node::Private | Node::StandIn => {
@@ -276,6 +281,11 @@ impl Kernel {
         self.inodes.with(id, |known| known.openings = known.openings.saturating_sub(1));
     }
 
+    /// When a look-up last led there.
+    pub fn found_at(&self, id: INodeNo) -> Instant {
+        self.inodes.with(id, |known| Some(known.found_at)).unwrap_or_else(Instant::now)
+    }
+
     pub fn last_counts(&self, id: INodeNo) -> Counts {
         self.inodes.with(id, |known| known.attr.counts)
     }
@@ -333,8 +343,8 @@ impl Inodes {
     pub fn new(root: Handle) -> Inodes {
         let shards = std::array::from_fn(|_| Mutex::default());
         let epoch = Epoch::default();
-        let inodes =
-            Inodes { root: root.ino, shards, directories: Directories::new(epoch.clone()).into(), epoch };
+        let directories = Directories::new(epoch.clone()).into();
+        let inodes = Inodes { root: root.ino, shards, directories, pauses: Pauses::default(), epoch };
         inodes.count(
             INodeNo::ROOT,
             (INodeNo::ROOT, Name::default()),
@@ -423,7 +433,8 @@ impl Inodes {
 
     /// These tables are nearly all that a large mount passes, so each thread takes some of them, and of the `others`.
     pub fn pass<'a>(&'a self, parts: &mut Parts, others: [(&str, &'a dyn Table); 2]) {
-        let Inodes { shards, directories, epoch, root: _ } = self;
+        // Each pause is part of a chore, and those have ended.
+        let Inodes { shards, directories, epoch, root: _, pauses: _ } = self;
         let named = others.into_iter().chain([("directories", directories as &dyn Table)]);
         let shards =
             shards.iter().enumerate().map(|(number, it)| (format!("nodes {number}"), it as &dyn Table));

@@ -123,6 +123,7 @@ impl Call {
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
+        self.check_next_step(id, true).await?;
         if !set.opened {
             self.check_lost_binds(id, true).await?;
         }

@@ -9,7 +9,7 @@ use std::{pin::pin, time::Duration};
 
 use rankfs_client::{Read, Receipt};
 use rankfs_fuse::{FileHandle, INodeNo};
-use rankfs_proto::{Attr, Caller, Core, Errno, access::EXECUTE};
+use rankfs_proto::{Attr, Caller, Core, Errno, Kind, access::EXECUTE};
 use tokio::time::timeout;
 
 use super::judging::Told;
@@ -119,7 +119,9 @@ impl Call {
         if id == HELPER_DIRECTORY {
             return Ok(Some(known));
         }
+        self.check_next_step(id, false).await?;
         self.rehearse_if_renaming().await;
+        kernel.await_pauses(pid, id).await;
         self.mount.bound_entries.await_move_for(pid).await;
         if self.mount.vouch_for_way_to(id, &mut Receipt::default()).is_none() {
             self.follow_moves_above(id).await?;
@@ -127,6 +129,7 @@ impl Call {
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
+        self.check_privileged_walk(&attr.core).await?;
         if self.needs_the_helpers_check(id) {
             if kernel.is_the_helper(pid) {
                 kernel.note_helpers_check(id, &attr.core);
@@ -174,6 +177,25 @@ impl Call {
             return Err(Errno::Denied);
         }
         Ok(())
+    }
+
+    /// A [privileged](Self::privileged) caller's look-up would be refused, and an old kernel then drops the entry, with all that
+    /// is mounted inside. To refuse the check before it drops nothing.
+    pub async fn check_privileged_walk(&self, dir: &Core) -> Result<()> {
+        let is_closed_to =
+            |caller: &Caller| self.mount.client.may(caller, EXECUTE, dir) == Err(Errno::Denied);
+        if dir.kind != Kind::Directory || !is_closed_to(&self.caller) {
+            return Ok(());
+        }
+        let Some(caller) = self.privileged().filter(is_closed_to) else { return Ok(()) };
+        let mut call = Call { caller, ..self.clone() };
+        let is_refused = !self.mount.kernel.is_the_helper(self.pid)
+            && callers::stack(self.pid)
+                .await
+                .is_some_and(|stack| stack.walks() && !stack.is_under_an_overlay())
+            && (!Box::pin(call.learn_powers()).await || is_closed_to(&call.caller));
+        // Its groups may yet be found out by the look-up.
+        if is_refused && !call.caller.has_unknown_groups() { Err(Errno::Denied) } else { Ok(()) }
     }
 
     async fn directory_attr(&self, id: INodeNo) -> Result<Attr> {

@@ -7,7 +7,7 @@
 //! That request does not say which rights are wanted, so `/proc` is read, unless the list gives the caller all that the mode does.
 //! A check that cannot be made out needs all of that.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{future::ready, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rankfs_fuse::{FileAttr, INodeNo, ReplyAttr};
 use rankfs_proto::{
@@ -21,6 +21,7 @@ use crate::{
     callers::{self, Check, Glance},
     convert,
     fuse::answer::Answer,
+    groups::Groups,
     kernel_cache::names::wide_modes::wide_mode,
     serve::{Call, Result, Shared},
     snapshots::is_past,
@@ -134,6 +135,12 @@ impl Call {
             }
             let to_look = if core.kind == Kind::Directory { EXECUTE } else { READ };
             match Check::of(thread, core.kind).await {
+                // No request follows there: names are kept, and the kernel opens directories and files by itself.
+                Ok(Some(Check { is_an_overlays_own: true, wanted, .. })) if mount.sealed.kernel_decides => {
+                    let judge =
+                        |call: Call| ready(call.caller.may(wanted.unwrap_or(ALL), core).map(|()| wide));
+                    return self.clone().with_groups(Groups::OnceRefused, judge).await;
+                }
                 Ok(Some(check)) => return self.judge_check(&check, core, is_in_doubt).map(|()| wide),
                 Err(_)
                     if mount.may_be_a_layer()

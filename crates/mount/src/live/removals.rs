@@ -44,10 +44,11 @@ impl Call {
         let found = self.mount.client.own_step(handle, &name).await;
         let rmdir = |expected| Change::Rmdir { dir: handle, name: name.clone(), expected };
         let unlinked = self.unlinking((dir, &name), rmdir).await?;
+        let (Unlinked::Yes, Ok(found)) = (&unlinked, found) else { return Ok(unlinked) };
+        // The removal does not know this if its look-up was given a stand-in.
+        self.mount.kernel.note_removed_from(dir, found.entry.handle.ino);
         // The kernel may have it under an earlier parent too, where a job's `getcwd` would still find it.
-        if let (Unlinked::Yes, Ok(found)) = (&unlinked, found)
-            && let Some(id) = self.mount.kernel.movable_to(dir, found.entry.handle.ino)
-        {
+        if let Some(id) = self.mount.kernel.movable_to(dir, found.entry.handle.ino) {
             let dropping = tokio::spawn(async move { self.mount.drop_entry_if_removed(id).await });
             // The helper may need a lock that this call holds. Then only `getcwd` is old, until just after the answer.
             _ = timeout(PATIENCE_UNDER_A_LOCK, dropping).await;
@@ -190,6 +191,9 @@ impl Call {
                 return Ok(Unlinked::NotYet);
             }
             outcome => outcome?,
+        }
+        if let Some(dir) = removal.directory {
+            kernel.note_removed_from(place.0, dir);
         }
         if let Some(file) = file {
             kernel.note_lost_name(file);

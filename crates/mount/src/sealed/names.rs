@@ -30,7 +30,9 @@ pub enum Lookup {
     Permanent(Found),
     Sealed(INodeNo, Name, Arc<SealedNode>),
     AbsentForGood,
+    /// This and the next are the [errors](OldName) that leave the kernel's entry alone.
     Interrupted,
+    Refused,
 }
 
 impl Call {
@@ -74,7 +76,7 @@ impl Call {
         if let Some(tree) = self.mount.kernel.tree_of(dir) {
             tree.note_loose_name(dir, &name);
         }
-        let had = self.mount.kernel.directory_at(dir, &name);
+        let had = self.mount.kernel.possible_directory_at(dir, &name);
         let found = self.clone().lookup(dir, name.clone()).await;
         if matches!(found, Err(Errno::NotFound)) && self.would_detach_mounts(dir, &name).await {
             return Ok(Lookup::Interrupted);
@@ -156,7 +158,12 @@ impl Call {
         } else if self.is_asked_to_write(&node.attr.core).await {
             return Err(Errno::NotPermitted);
         }
-        self.check_squashed(&node.attr.core).await
+        self.check_squashed(&node.attr.core).await?;
+        if self.mount.sealed.kernel_decides {
+            Ok(())
+        } else {
+            self.check_privileged_walk(&node.attr.core).await
+        }
     }
 
     /// For what was not reached through a sealed tree. It may still be in one, by another name or since it was reached.
@@ -192,6 +199,7 @@ fn instead(answer: OldName) -> Option<Lookup> {
         OldName::Truth => None,
         OldName::Mislead(found) => Some(Lookup::Ordinary(*found)),
         OldName::Interrupt => Some(Lookup::Interrupted),
+        OldName::Refuse => Some(Lookup::Refused),
     }
 }
 
@@ -254,6 +262,7 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                 self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
             }
             Lookup::Interrupted => self.error(rankfs_fuse::Errno::EINTR),
+            Lookup::Refused => self.error(rankfs_fuse::Errno::from_i32(libc::ENOMEM)),
             Lookup::AbsentForGood => {
                 let nothing = convert::file_attr(INodeNo(0), &Core::new(Kind::File, 0), &Counts::default());
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &nothing, GENERATION);

@@ -20,13 +20,13 @@ use rankfs_client::Client;
 use rankfs_fuse::INodeNo;
 use rankfs_proto::Errno;
 
-pub use self::nodes::is_past;
 use self::{
     clients::Clients,
     nodes::{Node, Nodes},
     numbers::Numbers,
     reads::Opened,
 };
+pub use self::{names::Found, nodes::is_past};
 use crate::{Options, handles::Handles, serve::Result};
 
 const NAME: &[u8] = b".snap";

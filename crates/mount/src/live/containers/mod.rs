@@ -2,4 +2,5 @@
 
 pub mod bound_entries;
 pub mod bound_files;
+mod failures;
 pub mod powers;

@@ -1,0 +1,151 @@
+//! No walk goes by `..` to a parent that its directory has left.
+//!
+//! The kernel checks a directory before each step from it, but does not say that the step is `..`, and a symbolic link hides that
+//! from the call's path too. So a thread that passes the check of a directory which has left its parent, or may have, is
+//! [watched](NextStep::Climbs). If its next request is about that parent, it has climbed. Unless the ranks say that this is
+//! still the parent, it gets ESTALE, after which the kernel walks once more, in a tree that has followed the move if it can.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use rankfs_fuse::INodeNo;
+use rankfs_proto::{Caller, Errno, seal::Seal};
+use tokio::time::timeout;
+
+use super::{MAX_CHECKED_DEPTH, PATIENCE, following::Followed};
+use crate::{
+    callers::{self, Climb},
+    fuse::table,
+    kernel_cache::names::lookups::NextStep,
+    serve::{Call, Result, Shared},
+    succession::Chore,
+};
+
+const LONGEST_REST_IF_SLOW: Duration = Duration::from_secs(600);
+
+impl Call {
+    /// For the check of a directory at which a walk may begin.
+    pub(in crate::live) async fn follow_moves_above(&self, start: INodeNo) -> Result<()> {
+        let kernel = &self.mount.kernel;
+        if self.mount.client.snapshot().is_some() || kernel.is_the_helper(self.pid) {
+            return Ok(());
+        }
+        let mut following = Box::pin(self.clone().follow_first_that_has_left(start));
+        let is_in_place = match timeout(PATIENCE, &mut following).await {
+            Ok(is_in_place) => is_in_place,
+            // It needs the outcome, and this saves it a second walk.
+            Err(_) if callers::climb_of(self.pid).await != Climb::None => following.await,
+            // Tracing can be forbidden after the mount has started, and then nothing shows what it does.
+            Err(_) if callers::stack(self.pid).await.is_none() => return Err(Errno::Stale),
+            Err(_) => {
+                kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
+                let kernel = kernel.clone();
+                Chore::spawn(async move {
+                    following.await;
+                    kernel.rest_from(start, MAX_CHECKED_DEPTH, Duration::ZERO);
+                });
+                false
+            }
+        };
+        if is_in_place {
+            return Ok(());
+        }
+        let parents = kernel.possible_parents(start);
+        // The kernel may end such a call with no request about the parent, as it does an `open` with `O_PATH`.
+        if callers::climb_of(self.pid).await == Climb::AtTheEnd {
+            for &parent in &parents {
+                if !self.mount.is_parent(parent, start).await && self.may_see(parent).await {
+                    return Err(Errno::Stale);
+                }
+            }
+        }
+        kernel.watch(self.pid, NextStep::Climbs { from: start, parents }).await;
+        Ok(())
+    }
+
+    /// The first thing for a request for a directory's attributes, or for a change of them, which is made under its lock.
+    pub(in crate::live) async fn check_next_step(&self, dir: INodeNo, holds_a_lock: bool) -> Result<()> {
+        let mount = &self.mount;
+        let Some(watch) = mount.kernel.take_watch(self.pid) else { return Ok(()) };
+        let (id, outcome) = match watch.step {
+            NextStep::Climbs { from, parents } if parents.contains(&dir) => (from, Err(Errno::Stale)),
+            NextStep::Moves { id, must_succeed: true } if id != dir && mount.kernel.is_in_doubt(id) => {
+                (id, Ok(()))
+            }
+            _ => return Ok(()),
+        };
+        let is_same_call =
+            callers::waiting_call(self.pid).await.zip(watch.call).map(|(now, then)| now == then);
+        if is_same_call == Some(false) || outcome.is_err() && mount.is_parent(dir, id).await {
+            return Ok(());
+        }
+        // A thread whose call is unknown may have gone on to another, in which it holds a lock.
+        match is_same_call {
+            _ if holds_a_lock => {}
+            Some(_) => _ = mount.follow_at_length(id).await,
+            None => _ = timeout(PATIENCE, mount.follow_aside(id)).await,
+        }
+        outcome
+    }
+
+    /// On the way up. The helper's walk to its new place passes all that is above. Says whether the kernel then surely has `start`
+    /// itself under its true parent. Each directory that a walk climbs to gets a check of its own.
+    async fn follow_first_that_has_left(self, start: INodeNo) -> bool {
+        let (mount, kernel) = (&self.mount, &self.mount.kernel);
+        let climbs = callers::climb_of(self.pid).map(|climb| climb != Climb::None).shared();
+        let (mut id, mut is_in_place) = (start, true);
+        for _ in 0..MAX_CHECKED_DEPTH {
+            let Some(position) = kernel.position(id).filter(|_| kernel.fixed(id).is_none()) else { break };
+            if kernel.directory(id).is_none_or(|attr| attr.core.seal == Seal::Permanent) {
+                break;
+            }
+            let is_unsettled = match kernel.is_resting(id) && !climbs.clone().await {
+                true => None,
+                false if kernel.is_in_doubt(id) || kernel.has_dropped(id) => Some(true),
+                false => mount.has_left(id, &position).await,
+            };
+            // Another caller may have had the kernel try a move meanwhile.
+            is_in_place &= id != start || is_unsettled == Some(false) && !kernel.is_in_doubt(id);
+            if is_unsettled == Some(true) {
+                // Any other check may be under a lock that the helper needs. With no stack to tell, the caller's patience ends that wait.
+                if callers::stack(self.pid).await.is_some_and(|stack| !stack.walks()) {
+                    return true;
+                }
+                let mut followed = mount.follow_aside(id).await;
+                if followed == Followed::NotYet && climbs.clone().await {
+                    followed = mount.follow_at_length(id).await;
+                }
+                return is_in_place || id == start && followed == Followed::Yes;
+            }
+            id = position.parent;
+        }
+        is_in_place
+    }
+
+    /// False only if none of the caller's mounts shows the directory. From a bind's own root, `..` leads out of the bind.
+    async fn may_see(&self, dir: INodeNo) -> bool {
+        let (kernel, thread) = (&self.mount.kernel, self.pid);
+        let (device, paths) = (kernel.device().to_owned(), kernel.directory_paths(dir));
+        let look = move || {
+            let places = table::places_in(callers::mount_points::table_of(thread)?.as_bytes(), &device);
+            let shows = |path: &std::path::PathBuf| places.iter().any(|place| place.way_to(path).is_some());
+            Ok(places.is_empty() || paths.is_empty() || paths.iter().any(shows))
+        };
+        callers::aside(look).await != Ok(false)
+    }
+}
+
+impl Shared {
+    /// False if that is unknown. The name is asked for first, since that needs no rank but the parent's.
+    async fn is_parent(self: &Arc<Self>, parent: INodeNo, dir: INodeNo) -> bool {
+        let kernel = &self.kernel;
+        let Some(position) = kernel.position(dir) else { return false };
+        if kernel.is_removed_from(parent, dir)
+            || position.parent == parent && self.has_left(dir, &position).await == Some(false)
+        {
+            return true;
+        }
+        let (Ok(parent), Ok(dir)) = (kernel.handle(parent), kernel.handle(dir)) else { return false };
+        self.client.parent(&Caller::root(), dir).await.is_ok_and(|found| found.handle.ino == parent.ino)
+    }
+}
