@@ -7,6 +7,7 @@ import os
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from library.busy import start_neighbours
 from library.ceph import own_ceph
 from library.commands import must
 from library.mounts import UNKNOWING, Replacer
@@ -56,6 +57,11 @@ def pin_to_a_third_rank(cluster):
     must(cluster, "pin", "/", 2)
 
 
+def keep_the_first_mount_busy(cluster):
+    top = next(path for path in cluster.mounts if path.name == "a")
+    start_neighbours(top, top / ".busy")
+
+
 def unpack_the_first_release(cluster):
     unpack(cluster, FIXTURES[0])
     return SHAPE
@@ -75,5 +81,6 @@ CONDITIONS = {
         before_mounting=lambda cluster: (evict_the_absent(cluster), mount_only_top(cluster)),
     ),
     "replaced": Condition(after_mounting=lambda cluster: Replacer(cluster, *cluster.mounts).start()),
+    "busy": Condition(after_mounting=keep_the_first_mount_busy),
     "rados": Condition(prepare=own_ceph()),
 }

@@ -7,14 +7,16 @@ import multiprocessing.reduction
 import os
 import resource
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 from library.commands import snapshot
 from library.mounts import denying, mount_by, mount_with
+from library.namespaces import NEW_MOUNTS
 from library.processes import start
-from library.rig import case, create
-from library.syscalls import LIBC, checked, outcome
+from library.rig import case, create, descend, needs_an_old_kernel
+from library.syscalls import LIBC, bind, checked, outcome
 from library.users import ALICE, result_of, shell
 from library.waiting import soon
 
@@ -194,3 +196,34 @@ def the_kernel_checks_permissions_on_every_mount(cluster, *_):
     table = Path("/proc/self/mounts").read_text().splitlines()
     seen = [",default_permissions" in line for line in table for path in mounts if f" {path} " in line]
     return seen == [True, True], seen
+
+
+@case("H3204")
+def a_bind_survives_an_outsiders_refused_look(cluster, _, b):
+    shell(b, "mkdir -p job/input plain")
+    c = mount_by(cluster, "c", APART)
+    inside(cluster, c, lambda: (bind(c / "job/input", c / "job/input", "-o", "ro"), (c / "plain").exists()))
+    refusals = [outcome(os.stat, c / name) for name in ("job", "plain")]
+    seen = refusals, inside(cluster, c, lambda: outcome(os.mkdir, c / "job/input/spoilt"))
+    return seen == (["ENOMEM", "EACCES"], "EROFS"), seen
+
+
+@case("C3208")
+@needs_an_old_kernel
+def a_process_with_a_very_deep_root_holds_up_no_renamed_file(cluster, _, b):
+    """It needs a guest to itself, since that process upsets every mount of an earlier release that can see it."""
+    c = mount_by(cluster, "c", APART)
+    (b / "old").write_text("result")
+
+    def sit_in_a_deep_root(is_ready):
+        checked(LIBC.unshare(NEW_MOUNTS)), os.fchdir(descend(cluster.folder, 18, "d" * 250)), os.chroot(".")
+        is_ready.set(), signal.pause()
+
+    def work():
+        stranger = start(sit_in_a_deep_root, is_ready := multiprocessing.Event())
+        assert is_ready.wait(60) and (c / "old").exists()
+        os.rename(b / "old", b / "new")
+        return [outcome(lambda name=name: os.stat(c / name).st_size) for name in ("new", "old")], stranger.kill()
+
+    seen = inside(cluster, c, work)[0]
+    return seen == [6, "ENOENT"], seen

@@ -151,7 +151,9 @@ def write_after(moves, a, b):
 
 
 @case("C1419")
+@expected_to_fail
 def a_container_keeps_a_bound_files_other_name_once_the_bound_one_is_removed(_cluster, a, b):
+    """It is refused, since nothing tells this from `so_does_one_that_loses_that_name_too`, which would lose data."""
     shell(b, "echo good > input; ln input renamed")
     return (seen := write_after("rm input", a, b)) == 3, seen
 
@@ -326,7 +328,6 @@ def a_bound_file_with_a_name_that_its_node_has_not_seen_stays_read_only(_cluster
 
 
 @case("H1415")
-@expected_to_fail
 def so_does_one_that_loses_that_name_too(_cluster, a, b):
     """That leaves the same rows as a removal of the bound name would, if the other were `renamed`."""
     shell(b, "echo good > input; ln input cached")

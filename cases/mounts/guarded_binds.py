@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 
 from library.busy import neighbours
 from library.commands import must
@@ -99,3 +100,31 @@ def a_mount_in_a_snapshot_survives_a_strangers_look(cluster, a, b):
     look = result_of(OWNER + 1, os.listdir, a / "image/secrets/.snap")
     seen = isinstance(look, str), os.listdir(covered)
     return seen == (True, []), (look, seen)
+
+
+@case("D3207")
+def a_container_keeps_its_binds_when_its_sealed_tree_is_removed(cluster, a, b):
+    shell(b, "mkdir -p image/data project; echo sample > image/data/input; echo own > project/input")
+    must(cluster, "seal", b / "image"), (sandbox := cluster.folder / "sandbox").mkdir()
+
+    def work():
+        bind(a / "image", sandbox), bind(a / "project", sandbox / "data")
+        must(cluster, "seal", "--remove", b / "image")
+        # The mount looks at each tree every two seconds.
+        time.sleep(5)
+        before = (sandbox / "data/input").read_text()
+        outcome(os.stat, a / "image"), time.sleep(3)
+        return before, (sandbox / "data/input").read_text()
+
+    seen = apart(work)
+    return seen == ("own\n", "own\n"), seen
+
+
+@case("H3211")
+def a_bind_follows_its_directory_back_to_where_the_kernel_has_an_older_entry(_cluster, a, b):
+    shell(b, "mkdir -p job/input away other"), (a / "job").stat(), os.rename(b / "job", b / "away/job")
+    # A rename holds the lock that the kernel would need to move its entry, so it makes a second one.
+    os.rename(a / "away/job", a / "other/job")
+    guard(a / "other/job/input"), os.rename(b / "other/job", b / "job")
+    seen = outcome(os.mkdir, a / "job/input/spoilt")
+    return seen == "EROFS", seen

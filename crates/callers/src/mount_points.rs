@@ -156,7 +156,11 @@ fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {
             (Namespace { name, processes: Vec::new(), root: root_mount_of(&process) }, Vec::new())
         });
         if table.is_empty() {
-            *table = whole_table_of(&process)?.unwrap_or_default();
+            *table = match whole_table_of(&process) {
+                Err(error) if is_a_shortage(&error) => return Err(error),
+                // Anybody can make a namespace that cannot be read, and must not hold up others by that. Its other processes are tried.
+                table => table.ok().flatten().unwrap_or_default(),
+            };
         }
         namespace.processes.push(process);
     }
@@ -165,13 +169,20 @@ fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {
 
 /// A process's own table has only what is below its root, which after `chroot` may leave out this very file system.
 fn whole_table_of(process: &Path) -> io::Result<Option<Vec<u8>>> {
-    let root = unless_gone(fs::read_link(process.join("root")))?;
-    if root.is_some_and(|root| root != Path::new("/"))
-        && let Some(table) = unless_gone(table_from_within(process))?
-    {
+    let has_its_own_root = match unless_gone(fs::read_link(process.join("root"))) {
+        Err(error) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => true,
+        root => root?.is_some_and(|root| root != Path::new("/")),
+    };
+    if has_its_own_root && let Some(table) = unless_gone(table_from_within(process))? {
         return Ok(Some(table));
     }
     unless_gone(fs::read(process.join("mountinfo")))
+}
+
+/// Whether the mount itself lacks something just now, so that a later search may succeed.
+fn is_a_shortage(error: &io::Error) -> bool {
+    use libc::{EAGAIN, EMFILE, ENFILE, ENOMEM};
+    matches!(error.raw_os_error(), None | Some(EAGAIN | EMFILE | ENFILE | ENOMEM))
 }
 
 /// A thread that enters a namespace gets its top for a root. That takes `CAP_SYS_ADMIN` and `CAP_SYS_CHROOT`.
@@ -228,18 +239,21 @@ fn mounts_in(table: &[u8]) -> Vec<[&[u8]; 6]> {
     table.split(|&byte| byte == b'\n').filter_map(fields).collect()
 }
 
+/// The path that a bind's root has, or had when the kernel dropped its entry.
+fn root_in(field: &[u8]) -> PathBuf {
+    unescape(field.strip_suffix(b"//deleted").unwrap_or(field))
+}
+
 fn names_in(table: &[u8], device: &str) -> Vec<Vec<u8>> {
     let ours = mounts_in(table).into_iter().filter(|[_, _, its, ..]| *its == device.as_bytes());
-    let name = |[_, _, _, root, ..]: [&[u8]; 6]| {
-        Some(unescape(root.strip_suffix(b"//deleted").unwrap_or(root)).file_name()?.as_bytes().to_vec())
-    };
+    let name = |[_, _, _, root, ..]: [&[u8]; 6]| Some(root_in(root).file_name()?.as_bytes().to_vec());
     ours.filter_map(name).collect()
 }
 
 fn points_in(table: &[u8], device: &str) -> Vec<(PathBuf, Allowed)> {
     let mounts = mounts_in(table);
     let ours: FxHashMap<_, _> = (mounts.iter().filter(|[_, _, its, ..]| *its == device.as_bytes()))
-        .map(|&[id, _, _, root, path, _]| (id, (unescape(root), unescape(path))))
+        .map(|&[id, _, _, root, path, _]| (id, (root_in(root), unescape(path))))
         .collect();
     let inside = |&[id, parent, _, _, path, options]: &[&[u8]; 6]| {
         let (root, top) = ours.get(parent)?;

@@ -142,6 +142,14 @@ impl Glance {
         self.call().is_some_and(|call| call.is_any(BLIND) || call.is_any(OLDER_BLIND))
     }
 
+    /// Whether it is in a `statx` that shows the times or the link count as the kernel has them, with no request for them.
+    pub fn shows_kept_counts(&self) -> bool {
+        const COUNTS: c_uint = STATX_NLINK | STATX_ATIME | STATX_MTIME | STATX_CTIME;
+        self.call().is_some_and(|SystemCall { number, arguments: [_, _, flags, mask, ..] }| {
+            number == SYS_statx && flags as c_int & AT_STATX_DONT_SYNC != 0 && mask as c_uint & COUNTS != 0
+        })
+    }
+
     fn passing_call(&self) -> Option<SystemCall> {
         self.call().filter(|it| only_passes(it.number))
     }

@@ -4,13 +4,14 @@
 //!
 //! `choose` draws the next step, `call` makes it on one side, and `compare` judges the two answers. `pair` holds both
 //! sides and keeps to close-to-open. Whatever else may differ is in `tolerated`, and in `docs/compatibility.md`.
-//! `atimes` compares times of access at the end.
+//! `atimes` compares times of access at the end, and `jobs` working directories and binds on a busy mount.
 
 mod atimes;
 mod call;
 mod choose;
 mod cluster;
 mod compare;
+mod jobs;
 mod pair;
 mod tolerated;
 mod users;
@@ -55,6 +56,8 @@ pub struct Report {
     pub tally: Tally,
     pub faults: Faults,
     pub moved_atimes: usize,
+    /// How many directories were moved under jobs, and how many had binds inside.
+    pub under_jobs: (usize, usize),
 }
 
 /// Fails at the first difference, with that step and its history.
@@ -84,8 +87,9 @@ pub fn run(options: &Options) -> Result<Report> {
     let tally = pair.finish();
     let mounts = [cluster.mount("relatime")?, cluster.mount("relatime")?];
     let moved_atimes = atimes::compare(options.seed, &local, &mounts)?;
+    let under_jobs = jobs::compare(options.seed, &local, &mounts)?;
     cluster.check()?;
-    Ok(Report { tally, faults, moved_atimes })
+    Ok(Report { tally, faults, moved_atimes, under_jobs })
 }
 
 fn take_steps(
@@ -118,6 +122,8 @@ impl fmt::Display for Report {
         }
         let (holes, atimes) = (self.tally.holes, self.moved_atimes);
         writeln!(out, "Both sides had {holes} holes, and moved {atimes} times of access.")?;
+        let (moved, bound) = self.under_jobs;
+        writeln!(out, "Both moved {moved} directories under jobs, with {bound} binds.")?;
         let calls: u64 = self.tally.outcomes.values().flat_map(|outcomes| outcomes.values()).sum();
         let Faults { moves, takeovers, replacements } = self.faults;
         writeln!(

@@ -151,6 +151,15 @@ impl Pair {
             self.tally.note_tolerated(tolerated::OLD_OWNER);
             return self.make(step);
         }
+        let climbs_from_a_removed_directory = (0..SLOTS).any(|slot| {
+            self.open(slot).is_some_and(|open| open.removed_by.is_some())
+                && tolerated::may_climb_from(&step, slot)
+        });
+        // The disk is left alone too, so a later step would show any effect of the refused call.
+        if climbs_from_a_removed_directory && matches!(mounted, Err(Errno::STALE)) {
+            self.tally.note_tolerated(tolerated::REMOVED_ELSEWHERE);
+            return Ok(());
+        }
         let starts_in_a_removed_directory = (step.call.targets().iter()).any(|target| {
             target.slot().and_then(|slot| self.open(slot)?.removed_by).is_some_and(|by| by != step.mount)
         });

@@ -14,6 +14,16 @@ pub type Difference = &'static str;
 pub const OLD_OWNER: Difference =
     "a descriptor whose owner another client has changed gets an fstat if it is refused";
 
+pub const REMOVED_ELSEWHERE: Difference =
+    "`..` gives ESTALE in a removed directory whose last parent the mount cannot show";
+
+/// Whether the call may lead from that descriptor's directory to its parent. A rename's second path may begin there.
+pub fn may_climb_from(step: &Step, slot: Slot) -> bool {
+    let climbs = |path: &str| path.starts_with("..") || matches!(step.call, Call::Rename(..));
+    let starts_there = |target: &Target| matches!(target, Target::Follow(at) | Target::NoFollow(at) if at.from == Some(slot) && climbs(&at.path));
+    step.call.targets().iter().any(starts_there)
+}
+
 /// A step that has been made on a mount.
 pub struct Case<'a> {
     pub step: &'a Step,

@@ -75,7 +75,7 @@ impl Kernel {
     }
 
     /// For a `stat` that is about to show one link.
-    pub(crate) fn note_one_link(&self, id: INodeNo, pid: u32) {
+    pub fn note_one_link(&self, id: INodeNo, pid: u32) {
         let uncounted = self.inodes.with(id, |known| {
             known.links.note_request(pid);
             known.links.note_lowering(pid);

@@ -73,7 +73,7 @@ pub enum NextStep {
     /// It has passed the check of a directory that may have left its parent. A request about one of these has come by `..`.
     Climbs { from: INodeNo, parents: Vec<INodeNo> },
     /// Its look-up has had the kernel try to move this directory. If that has failed, it walks again.
-    Moves { id: INodeNo, must_succeed: bool },
+    Moves(INodeNo),
 }
 
 /// The old name of a rename, what it held, and when that was asked.

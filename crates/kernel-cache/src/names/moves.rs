@@ -190,6 +190,19 @@ impl Kernel {
         above.take(libc::PATH_MAX as usize).all(|at| at != id).then_some(id)
     }
 
+    /// The id that a directory has under this parent, and the one that it has since been given elsewhere.
+    pub fn overtaken_under(&self, parent: INodeNo, ino: Ino) -> Option<(INodeNo, INodeNo)> {
+        let directories = self.inodes.directories.lock();
+        directories.id_under(parent, ino).zip(directories.latest(ino)).filter(|(here, latest)| here != latest)
+    }
+
+    /// No look-up gets this id any more. Whoever is in that directory has it brought beside the true one, under an alias.
+    pub fn retire(&self, id: INodeNo) {
+        let mut directories = self.inodes.directories.lock();
+        directories.vacate(id);
+        directories.note_dropped(id);
+    }
+
     /// The id that a directory has under this parent, if the kernel may have it elsewhere.
     pub fn doubtful_under(&self, parent: INodeNo, ino: Ino) -> Option<INodeNo> {
         let id = self.inodes.directories.lock().id_under(parent, ino);
@@ -233,10 +246,10 @@ impl Kernel {
     }
 
     /// The thread is about to be given a directory that the kernel must move. If that fails, it walks again unannounced.
-    pub async fn note_attempt(&self, pid: u32, id: INodeNo, must_succeed: bool) {
+    pub async fn note_attempt(&self, pid: u32, id: INodeNo) {
         self.moving.add(pid).await;
         if !self.is_the_helper(pid) {
-            self.watch(pid, NextStep::Moves { id, must_succeed }).await;
+            self.watch(pid, NextStep::Moves(id)).await;
         }
     }
 

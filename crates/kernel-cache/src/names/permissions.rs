@@ -218,7 +218,7 @@ async fn a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_w
     });
     assert!(kernel.may_judge_by_old_permissions(INodeNo::ROOT, UNSEEN).await);
     let is_spared = async || {
-        kernel.note_attempt(UNSEEN, INodeNo::ROOT, false).await;
+        kernel.note_attempt(UNSEEN, INodeNo::ROOT).await;
         !kernel.may_judge_by_old_permissions(INodeNo::ROOT, UNSEEN).await
     };
     // The attempt is remembered for only a second, which a busy machine may take between two lines.

@@ -5,6 +5,7 @@ use std::{
     ffi::OsStr,
     mem,
     os::unix::ffi::OsStrExt,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::inodes::Known;
 use crate::parts::Parts;
-use crate::{Found, Kernel, Node, names::unlinked::ask_to_forget};
+use crate::{Found, Kernel, Node, callers::mount_points::Point, names::unlinked::ask_to_forget};
 
 /// Beyond this, a removed tree may stay until the machine is short of memory or the mount ends.
 const MAX_LOOSE_NAMES: usize = 16 << 10;
@@ -156,7 +157,9 @@ impl Kernel {
 
     /// Takes a tree's names out of the kernel's cache, so that it forgets each node as soon as nobody uses it.
     /// This waits for look-ups in the tree, so it must not run on a thread that answers them.
-    pub fn drop_names_of(&self, tree: &Arc<Tree>) {
+    ///
+    /// A notice would detach what is mounted on or beneath its name, so those that lead to these `points` are spared.
+    pub fn drop_names_of(&self, tree: &Arc<Tree>, points: &[Point]) {
         let Some(notifier) = self.waiting_notifier() else { return };
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
@@ -175,7 +178,26 @@ impl Kernel {
             let is_inside = |(dir, _): &&(INodeNo, Name)| inside.contains(dir);
             self.inodes.with(id, |known| Vec::from_iter(known.other_places.iter().filter(is_inside).cloned()))
         });
-        for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(others).chain(loose) {
+        let names =
+            files.into_iter().chain(own).map(|(_, place)| place).chain(others).chain(loose.iter().cloned());
+        let on_any_way: FxHashSet<_> = points.iter().flat_map(|point| &point.path).collect();
+        let leads_to_a_mount = |(dir, name): &(INodeNo, Name)| {
+            let name = OsStr::from_bytes(name);
+            let leads = |path: PathBuf| points.iter().any(|point| point.path.starts_with(path.join(name)));
+            on_any_way.contains(name) && self.directory_paths(*dir).into_iter().any(leads)
+        };
+        let (spared, dropped): (Vec<_>, Vec<_>) = names.partition(leads_to_a_mount);
+        // A container keeps the tree anyway, and may be mounting more. But no name of a lost tree may be used without asking.
+        if !spared.is_empty() {
+            tree.loose_names.lock().extend(loose);
+            if tree.check_not_lost().is_ok() {
+                return;
+            }
+        }
+        for (dir, name) in spared {
+            _ = notifier.expire_entry(dir, OsStr::from_bytes(&name));
+        }
+        for (dir, name) in dropped {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
         }
         // For any names that were too many to note. The kernel drops only those that nobody uses.

@@ -7,7 +7,7 @@ use std::{
 
 use futures::TryFutureExt;
 use rankfs_client::Step;
-use rankfs_fuse::{INodeNo, ReplyEntry};
+use rankfs_fuse::{FileAttr, INodeNo, ReplyEntry};
 use rankfs_proto::{
     Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
     access::{EXECUTE, WRITE, is_searchable_by_all},
@@ -15,7 +15,8 @@ use rankfs_proto::{
 };
 
 use crate::{
-    callers, convert,
+    callers::{self, Glance},
+    convert,
     fuse::answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING, remember},
     kernel_cache::{Found, HELPER_DIRECTORY, Node, Role, SealedNode},
     live::OldName,
@@ -26,6 +27,8 @@ const WRITABLE_BY_OTHERS: u16 = 0o022;
 
 pub enum Lookup {
     Ordinary(Found),
+    /// The same, with true counts, which the caller is shown.
+    Shown(Found),
     /// A rank makes a name permanent only in a permanent directory that everyone may search.
     Permanent(Found),
     Sealed(INodeNo, Name, Arc<SealedNode>),
@@ -102,11 +105,37 @@ impl Call {
         }
         let found = found?;
         Ok(match found.core.seal {
+            _ if matches!(found.node, Node::Shared | Node::Moved(_))
+                && !matches!(found.core.seal, Seal::Permanent | Seal::Top)
+                && dir != HELPER_DIRECTORY
+                && Glance::at(self.pid).shows_kept_counts() =>
+            {
+                Box::pin(self.with_true_counts(found)).await?
+            }
             _ if found.node != Node::Shared => Lookup::Ordinary(found),
             Seal::Permanent => Lookup::Permanent(found),
             Seal::Top => Lookup::Sealed(dir, found.name, self.top_node(found.handle, found.core).await?),
             _ => Lookup::Ordinary(found),
         })
+    }
+
+    /// For a `statx` that takes all from its last look-up, as each of `fuse-overlayfs` does. A lent name would have none.
+    async fn with_true_counts(&self, found: Found) -> Result<Lookup> {
+        if self.mount.kernel.is_the_helper(self.pid)
+            || callers::stack(self.pid).await.is_some_and(|stack| stack.walks())
+        {
+            return Ok(Lookup::Ordinary(found));
+        }
+        if let Some(loans) = self.mount.loans.clone().filter(|loans| !loans.has_closed()) {
+            // A recall may need the lock that this look-up holds.
+            tokio::spawn(async move { loans.close().await });
+        }
+        match self.mount.files.getattr(&self.caller, found.handle).await {
+            Ok(Attr { core, counts, .. }) => Ok(Lookup::Shown(Found { core, counts: Some(counts), ..found })),
+            // It has just been removed and purged, and the look-up has come before that.
+            Err(Errno::Stale) => Ok(Lookup::Ordinary(found)),
+            Err(errno) => Err(errno),
+        }
     }
 
     async fn find_sealed(self, dir: INodeNo, parent: &SealedNode, name: Name) -> Result<Lookup> {
@@ -246,6 +275,15 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                     Some((loans, step)) => loans.answer_look_up(pid, place, (attr.ino, step), answer),
                     None => answer(false),
                 }
+            }
+            Lookup::Shown(found) => {
+                let (place, links) = ((found.dir, found.name.clone()), found.counts.map_or(0, |it| it.links));
+                let attr = FileAttr { nlink: links.max(1), ..remember(mount, found) };
+                if attr.nlink == 1 {
+                    mount.kernel.note_one_link(attr.ino, pid);
+                }
+                mount.kernel.note_given(pid, place, attr.ino);
+                self.entry(&NO_CACHING, &attr, GENERATION)
             }
             Lookup::Permanent(found) => {
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &remember(mount, found), GENERATION)

@@ -3,7 +3,7 @@
 use std::{
     mem,
     sync::{Arc, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream};
@@ -196,8 +196,10 @@ impl Shared {
                 Err(_) if tree.is_removed() && !is_own_mount => {}
                 Err(_) => continue,
             }
+            let Some(points) = self.mounts_as_of(Instant::now()).await else { continue };
             let mount = self.clone();
-            _ = crate::fuse::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
+            _ = crate::fuse::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree, &points))
+                .await;
         }
         let mut trees = self.sealed.trees.0.lock();
         if trees.get(&top.ino).is_some_and(|known| known.strong_count() == 0) {

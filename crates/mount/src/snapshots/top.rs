@@ -28,8 +28,15 @@ impl Shared {
         at_path.filter(|_| has_stayed).ok_or(Errno::NotFound)
     }
 
+    /// A user's symbolic link there could lead into anybody's directory, and its users would skip the way to that.
     async fn at_the_path(&self, client: &Client) -> Result<Option<Attr>> {
-        match client.paths(Caller::root()).stat(&self.past.root).await.map_err(Errno::from) {
+        match client
+            .paths(Caller::root())
+            .distrusting_links()
+            .stat(&self.past.root)
+            .await
+            .map_err(Errno::from)
+        {
             Err(Errno::NotFound | Errno::NotDirectory | Errno::Denied | Errno::Loop) => Ok(None),
             found => found.map(Some),
         }

@@ -148,6 +148,10 @@ impl Book {
         Vec::from(self.names_in(dir)).into_iter().for_each(|id| self.doubt(id));
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
     /// Returns the names that are still to be recalled.
     pub fn close(&mut self) -> Vec<INodeNo> {
         self.is_closed = true;

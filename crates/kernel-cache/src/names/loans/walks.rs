@@ -166,8 +166,12 @@ impl Loans {
         }
     }
 
+    pub fn has_closed(&self) -> bool {
+        self.book.lock().is_closed()
+    }
+
     /// Ends lending for good.
-    async fn close(self: &Arc<Self>) {
+    pub async fn close(self: &Arc<Self>) {
         loop {
             let recalled = self.recalled.notified();
             {

@@ -3,7 +3,7 @@
 //! When another client renames such a file, its entry is [made to follow](super::bound_entries). But that can fail, and then the
 //! truth about the old name detaches the mount. So if the file has no other name, the container is also refused what the mount
 //! kept it from, for as long as it lives. An `open` does not say by which name it has come, so a file with several names gets
-//! that refusal only if it has been renamed and its entry cannot follow. See journals 381, 412 and 487.
+//! that refusal only if it may have been renamed and its entry cannot follow. See journals 381, 412 and 487.
 
 use std::{
     sync::Arc,
@@ -103,7 +103,7 @@ impl Call {
 
 impl Shared {
     /// A search from before a directory's move has its old path.
-    pub(in crate::live) async fn mounts_as_of(&self, since: Instant) -> Option<Arc<[Point]>> {
+    pub async fn mounts_as_of(&self, since: Instant) -> Option<Arc<[Point]>> {
         self.mount_points.within(self.kernel.device(), self.kernel.last_move().max(Some(since))).await
     }
 
@@ -140,9 +140,9 @@ impl Shared {
         let (had, links) = (self.kernel.last_counts(id).links.max(1), self.links_now(id).await);
         // Nothing records which name has come from which. Only if the kernel has had them all is the next one surely new.
         let can_follow = links <= Some(had) && self.kernel.count_names_of(id) >= had as usize;
-        // With fewer names, the bound one may simply have been removed.
-        let is_refused = had == 1 || !can_follow && links.is_none_or(|links| links >= had);
-        if links == Some(0) || !can_follow && !is_refused {
+        // With fewer names, the bound one may simply have been removed. But a rename and another name's removal look the same.
+        let is_refused = had == 1 || !can_follow;
+        if links == Some(0) {
             return Some(());
         }
         // A mount is made just after a look-up of its place, so a search that is later than the last will do.

@@ -16,7 +16,7 @@ use super::{MAX_CHECKED_DEPTH, PATIENCE, following::Followed};
 use crate::{
     callers::{self, Climb},
     fuse::table,
-    kernel_cache::names::lookups::NextStep,
+    kernel_cache::names::lookups::{NextStep, Watch},
     serve::{Call, Result, Shared},
     succession::Chore,
 };
@@ -65,27 +65,44 @@ impl Call {
 
     /// The first thing for a request for a directory's attributes, or for a change of them, which is made under its lock.
     pub(in crate::live) async fn check_next_step(&self, dir: INodeNo, holds_a_lock: bool) -> Result<()> {
-        let mount = &self.mount;
-        let Some(watch) = mount.kernel.take_watch(self.pid) else { return Ok(()) };
-        let (id, outcome) = match watch.step {
-            NextStep::Climbs { from, parents } if parents.contains(&dir) => (from, Err(Errno::Stale)),
-            NextStep::Moves { id, must_succeed: true } if id != dir && mount.kernel.is_in_doubt(id) => {
-                (id, Ok(()))
-            }
-            _ => return Ok(()),
-        };
-        let is_same_call =
-            callers::waiting_call(self.pid).await.zip(watch.call).map(|(now, then)| now == then);
-        if is_same_call == Some(false) || outcome.is_err() && mount.is_parent(dir, id).await {
-            return Ok(());
+        match self.mount.kernel.take_watch(self.pid) {
+            Some(watch) => Box::pin(self.check_watched_step(*watch, dir, holds_a_lock)).await,
+            None => Ok(()),
         }
+    }
+
+    async fn check_watched_step(&self, watch: Watch, dir: INodeNo, holds_a_lock: bool) -> Result<()> {
+        let mount = &self.mount;
+        let is_same_call = async || {
+            callers::waiting_call(self.pid).await.zip(watch.call.as_ref()).map(|(now, then)| now == *then)
+        };
         // A thread whose call is unknown may have gone on to another, in which it holds a lock.
-        match is_same_call {
+        let follow = async |id, is_same_call: Option<bool>| match is_same_call {
             _ if holds_a_lock => {}
             Some(_) => _ = mount.follow_at_length(id).await,
             None => _ = timeout(PATIENCE, mount.follow_aside(id)).await,
+        };
+        match watch.step {
+            NextStep::Climbs { from, ref parents } if parents.contains(&dir) => {
+                let is_same_call = is_same_call().await;
+                if is_same_call != Some(false) && !mount.is_parent(dir, from).await {
+                    follow(from, is_same_call).await;
+                    return Err(Errno::Stale);
+                }
+            }
+            // The try has failed, and this is the last walk. It may meet more directories that have moved.
+            NextStep::Moves(id) if id != dir && !holds_a_lock => {
+                let is_same_call = is_same_call().await;
+                if is_same_call != Some(false) {
+                    if mount.kernel.is_in_doubt(id) && self.must_keep_its_id(id).await {
+                        follow(id, is_same_call).await;
+                    }
+                    mount.save_all_mounts().await;
+                }
+            }
+            _ => {}
         }
-        outcome
+        Ok(())
     }
 
     /// On the way up. The helper's walk to its new place passes all that is above. Says whether the kernel then surely has `start`

@@ -36,6 +36,13 @@ impl Call {
     /// For a look-up that has found a directory. Says which node id it gets, if the kernel has it under another parent.
     pub(in crate::live) async fn node_for_directory(&self, place: Place<'_>, ino: Ino) -> Node {
         let kernel = &self.mount.kernel;
+        // It has come back to a parent under which the kernel still has an older entry, which lacks what has been mounted since.
+        if let Some((old, latest)) = kernel.overtaken_under(place.0, ino)
+            && Box::pin(self.mount.has_mounts_inside(latest)).await
+            && !Box::pin(self.mount.has_mounts_inside(old)).await
+        {
+            kernel.retire(old);
+        }
         let doubtful = kernel.doubtful_under(place.0, ino);
         if doubtful.is_none() && kernel.movable_to(place.0, ino).is_none() {
             return Node::Shared;
@@ -68,9 +75,8 @@ impl Call {
         let may_try = doubtful.is_none()
             && stack.is_some_and(|stack| !stack.is_locked_for_rename())
             && kernel.has_a_second_walk(self.pid).await;
-        let must_succeed = self.must_keep_its_id(id).await;
-        if may_try || must_succeed {
-            kernel.note_attempt(self.pid, id, must_succeed).await;
+        if may_try || self.must_keep_its_id(id).await {
+            kernel.note_attempt(self.pid, id).await;
             return Node::Moved(id);
         }
         Node::Shared

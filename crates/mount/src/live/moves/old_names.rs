@@ -177,6 +177,17 @@ impl Shared {
         Some(points.iter().filter_map(from_here).collect())
     }
 
+    /// Follows every directory that has moved with mounts inside, as far as that takes no long wait.
+    pub(super) async fn save_all_mounts(self: &Arc<Self>) {
+        let Some(points) = self.mounts_as_of(Instant::now()).await else { return };
+        let saving = async {
+            for path in BTreeSet::from_iter(points.iter().map(|point| &point.path)) {
+                self.save_mount_that_has_left(INodeNo::ROOT, path).await;
+            }
+        };
+        _ = timeout(PATIENCE, saving).await;
+    }
+
     /// For a mount at this path from a directory that has left its name. What it lies on may have left that directory first.
     /// False if that lives elsewhere, or may, and the kernel still has it here.
     async fn save_mount_that_has_left(self: &Arc<Self>, mut dir: INodeNo, path: &Path) -> bool {

@@ -45,6 +45,7 @@ fn compare_with_a_disk(replace: bool) {
         run(&Options { binary: BINARY.into(), seed: 1, steps: 1400, disk, scratch, replace }).unwrap();
     assert_eq!(report.faults.replacements > 0, replace, "{report}");
     assert!(report.faults.moves > 0 && report.faults.takeovers > 0 && report.tally.holes > 0, "{report}");
+    assert!(report.under_jobs.0 > 0 && report.under_jobs.1 > 0, "{report}");
 }
 
 #[test]
