@@ -122,9 +122,9 @@ def a_container_keeps_its_binds_when_its_sealed_tree_is_removed(cluster, a, b):
 
 @case("H3211")
 def a_bind_follows_its_directory_back_to_where_the_kernel_has_an_older_entry(_cluster, a, b):
-    shell(b, "mkdir -p job/input away other"), (a / "job").stat(), os.rename(b / "job", b / "away/job")
+    shell(b, "mkdir job away other; touch job/input"), (a / "job").stat(), os.rename(b / "job", b / "away/job")
     # A rename holds the lock that the kernel would need to move its entry, so it makes a second one.
     os.rename(a / "away/job", a / "other/job")
     guard(a / "other/job/input"), os.rename(b / "other/job", b / "job")
-    seen = outcome(os.mkdir, a / "job/input/spoilt")
+    seen = outcome((a / "job/input").write_text, "spoilt")
     return seen == "EROFS", seen
