@@ -192,12 +192,15 @@ pub async fn check_snapshots(
     let listed = snapshots::ask(client, SnapshotRequest::List).await?.snapshots;
     let search = move || {
         let ranks = (0..).take(map.ranks.len()).filter(|&rank| scope.has(map.resolve(rank))).collect_vec();
-        let (sources, ids) =
-            (Sources { store: &metadata, backup: &|_| None, reached: None }, listed.iter().map(|it| it.id));
+        let (sources, ids) = (
+            Sources { store: &metadata, backup: &|_| Ok(None), reached: None },
+            listed.iter().map(|it| it.id),
+        );
         let retired = ranks.iter().filter(|&&rank| map.resolve(rank) != rank);
         let estates = past::read_estates(sources, retired.map(|&rank| (rank, ids.clone().collect())))?;
-        let found = past::Search { store: &metadata, data: &data, map: &map, look, unindexed: None }
-            .lost_contents(&ranks, seen, &BTreeSet::new())?;
+        let found =
+            past::Search { store: &metadata, data: &data, map: &map, look, unindexed: None, mender: None }
+                .lost_contents(&ranks, seen, &BTreeSet::new())?;
         let of_contents = found.needed_by.into_iter().filter_map(|(object, ids)| {
             let names = listed.iter().filter(|it| ids.contains(&it.id)).map(|it| &it.name).join(", ");
             (!names.is_empty())

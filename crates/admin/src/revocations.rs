@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow};
 pub(crate) use rankfs_client::revocations::OBJECT;
-use rankfs_store::{SharedStore, StoreError};
+use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
 
 const TRIES: u32 = 32;
 
@@ -30,6 +30,15 @@ pub async fn remember(data: &SharedStore, names: impl Iterator<Item = String>) -
         last_error = written.await.err().unwrap_or(last_error);
     }
     Err(last_error).context(format!("cannot write `{OBJECT}` in the data pool"))
+}
+
+/// Unless somebody else has mended it meanwhile.
+pub(crate) async fn make_anew(data: &SharedStore, names: &BTreeSet<String>) -> Result<()> {
+    let seen = version_if_any(data, OBJECT).await?;
+    if find_damage(data).await?.is_some() {
+        overwrite(data, OBJECT, seen, 0, rankfs_client::revocations::encode(names).into()).await?;
+    }
+    remember(data, names.iter().cloned()).await.map(drop)
 }
 
 /// In words. It fails if the pool does.

@@ -13,10 +13,7 @@ use rankfs_proto::{
 };
 use tokio::task::spawn_blocking;
 
-use crate::{
-    backup::replaced,
-    repair::silence::{self, Then},
-};
+use crate::backup::replaced;
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 /// A hindrance that passes sooner is not worth a line.
@@ -84,7 +81,7 @@ pub async fn remove(client: &Client, name: &str) -> Result<()> {
     if name == RESTORED {
         // What a restore has replaced cannot be gone back to once its contents may be freed.
         let pools = client.pools().clone().with_reserve();
-        spawn_blocking(move || replaced::discard_all(&silence::open_metadata(&pools, Then::Wait)?)).await??;
+        spawn_blocking(move || replaced::discard_all_while_open(&pools)).await??;
     }
     ask(client, SnapshotRequest::Remove(snapshot.id)).await.map(drop)
 }

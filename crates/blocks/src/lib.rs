@@ -9,8 +9,10 @@
 
 mod format;
 mod read;
+mod soundness;
 mod write;
 
 pub use format::{SEGMENT_BYTES, stored_bytes};
-pub use read::{Index, ReadError, get, is_sound, owner};
+pub use read::{Index, ReadError, get, owner};
+pub use soundness::{bad_segments, is_sound, merge};
 pub use write::{Upload, encrypt, reindex};

@@ -91,17 +91,6 @@ pub async fn get(
     Ok((Bytes::from(contents).slice((range.start - start) as usize..(range.end - start) as usize), index))
 }
 
-/// Whether these ranges of the block can be read from this whole object. It decrypts nothing.
-pub fn is_sound(block: &Block, ranges: &[Range<u32>], object: &[u8]) -> bool {
-    let index = object.get(format::index_span(block.size)).and_then(|it| Index::verify(block, it).ok());
-    let Some(index) = index else { return false };
-    let segments = object[..block.size as usize].chunks(SEGMENT_BYTES as usize);
-    (0..).step_by(SEGMENT_BYTES as usize).zip(segments).all(|(start, segment): (u32, _)| {
-        let is_used = ranges.iter().any(|it| it.start < start + SEGMENT_BYTES && start < it.end);
-        !is_used || index.entry_at(start as usize).is_some_and(|it| it.starts_with(&format::hash(segment)))
-    })
-}
-
 /// The file that a whole stored object was written for. It needs no key, and is only as honest as the last writer
 /// of the object.
 pub fn owner(object: &[u8]) -> Option<Ino> {

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_proto::{Epoch, RankId, control::MAP_OBJECT};
-use rankfs_store::{Guard, SharedStore, StoreError, create_exactly};
+use rankfs_store::{Guard, SharedStore, StoreError, overwrite, version_if_any};
 
 use crate::{
     map_store::{FIRST_EPOCH, load},
@@ -27,14 +27,14 @@ pub async fn best_record(store: &SharedStore) -> Result<Option<Record>, StoreErr
 
 /// Has both copies hold this record, or a later one.
 pub async fn put_back(store: &SharedStore, record: &Record) -> Result<(), StoreError> {
+    let seen = version_if_any(store, MAP_OBJECT).await?;
     match store.load(MAP_OBJECT).await {
         Ok((bytes, _)) if Record::decode_copy(&bytes)?.is_some_and(|it| it.version >= record.version) => {}
         Ok((_, guard)) => store.swap(MAP_OBJECT, guard, record.encode()).await?,
         Err(StoreError::Missing | StoreError::Damaged(_)) => {
-            store.delete(MAP_OBJECT).await?;
             // Its position starts again, so it needs an epoch that it has not had.
             let epoch = FIRST_EPOCH + record.guard.0 + record.version;
-            create_exactly(store, MAP_OBJECT, epoch, record.encode()).await?;
+            overwrite(store, MAP_OBJECT, seen, epoch, record.encode()).await?;
         }
         Err(outage) => return Err(outage),
     }

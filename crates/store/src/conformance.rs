@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 
 use crate::{
-    Guard, Store,
+    Change, Guard, Store,
     StoreError::{Exists, Missing, Refused},
 };
 
@@ -27,6 +27,36 @@ pub async fn run(store: &dyn Store) {
     listings_are_sorted_and_exact(store, "conformance/list/").await;
     let space = store.space().await.unwrap();
     assert!(0 < space.free_bytes && space.free_bytes <= space.total_bytes, "{space:?}");
+}
+
+/// For a store that a restore or a repair may work on.
+pub async fn no_version_comes_twice(store: &dyn Store) {
+    let name = "conformance/versions";
+    assert_eq!(store.version(name).await, Err(Missing));
+    let mut earlier = Vec::new();
+    for _ in 0..2 {
+        store.create(name, 1, "first".into()).await.unwrap();
+        earlier.push(store.version(name).await.unwrap());
+        store.swap(name, at(1, 0), "second".into()).await.unwrap();
+        let swapped = store.version(name).await.unwrap();
+        store.change_version(name, swapped, Change::Replace(1, "first".into())).await.unwrap();
+        earlier.push(swapped);
+        for &version in &earlier {
+            assert_eq!(store.change_version(name, version, Change::Delete).await, Err(Refused));
+            assert_eq!(
+                store.change_version(name, version, Change::Replace(2, "late".into())).await,
+                Err(Refused)
+            );
+        }
+        assert_eq!(store.load(name).await, Ok(("first".into(), at(1, 0))));
+        let present = store.version(name).await.unwrap();
+        store.change_version(name, present, Change::Delete).await.unwrap();
+        assert_eq!(
+            store.change_version(name, present, Change::Replace(2, "late".into())).await,
+            Err(Missing)
+        );
+        earlier.push(present);
+    }
 }
 
 fn at(epoch: u64, position: u64) -> Guard {

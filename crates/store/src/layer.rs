@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::{Guard, NameFilter, Pending, SharedStore, Space, Store};
+use crate::{Change, Guard, NameFilter, Pending, SharedStore, Space, Store, Version};
 
 pub trait Layer: Send + Sync + 'static {
     /// `object` is None for an operation on the whole store. Nothing has been sent until `operation` is polled.
@@ -61,6 +61,14 @@ impl<L: Layer> Store for Layered<L> {
 
     fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
         self.0.delete_up_to(&self.1, name, epoch)
+    }
+
+    fn version(&self, name: &str) -> Pending<Version> {
+        self.0.around(Some(name), self.1.version(name))
+    }
+
+    fn change_version(&self, name: &str, expected: Version, change: Change) -> Pending<()> {
+        self.0.around(Some(name), self.1.change_version(name, expected, change))
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {

@@ -6,6 +6,7 @@
 
 mod config;
 pub mod conformance;
+mod label;
 mod layer;
 mod local;
 pub mod locks;
@@ -17,27 +18,36 @@ mod rados;
 mod remains;
 pub mod room;
 mod settings;
+mod turn;
 mod watch;
+mod writes;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
 pub use config::StoreConfig;
+pub use label::PoolState;
 pub use layer::{Layer, Layered};
 pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;
-pub use pools::{Places, Pools, create_exactly};
+pub use pools::{Places, Pools};
 pub use rados::{
     CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, begin_exit, expect_any_exit,
     has_shut_down, run_exit_helper,
 };
 pub use remains::{read_around, remains};
 pub use settings::{replace_file, replace_secret};
+pub use turn::Turn;
 pub use watch::{OpenOperation, Unanswered, Watch};
+pub use writes::{create_exactly, overwrite, version_if_any};
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after
 /// that, the operation may still take effect.
@@ -91,6 +101,24 @@ pub struct Guard {
     pub position: u64,
 }
 
+/// One state of one object. Unlike a [`Guard`] it never comes again, even if the object is deleted and made anew.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Version(u64);
+
+impl Version {
+    fn of(state: impl Hash) -> Version {
+        Version(BuildHasherDefault::<DefaultHasher>::default().hash_one(state))
+    }
+}
+
+/// What becomes of an object in [`Store::change_version`].
+#[derive(Debug, Clone)]
+pub enum Change {
+    Delete,
+    /// It is then as if it had been created with this epoch and these bytes.
+    Replace(u64, Bytes),
+}
+
 /// Every write is atomic, and durable once it returns. Every operation is linearizable.
 ///
 /// An object is either a journal (created empty, then appended to) or a document (swapped, or never
@@ -135,6 +163,16 @@ pub trait Store: Send + Sync + 'static {
     /// The same, but it succeeds and does nothing if the object's epoch is higher. That fences a deletion which a frozen
     /// process has yet to send. On the local store, whoever counts on that must [hold deletions](Pools::hold_deletions).
     fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()>;
+
+    /// A damaged object has one too. Only restores and repairs need versions, since only they use a name again.
+    fn version(&self, _name: &str) -> Pending<Version> {
+        Box::pin(async { Err(StoreError::Foreign("this store has no versions".into())) })
+    }
+
+    /// `Refused` unless the object still has this version, and `Missing` if it has gone.
+    fn change_version(&self, _name: &str, _expected: Version, _change: Change) -> Pending<()> {
+        Box::pin(async { Err(StoreError::Foreign("this store has no versions".into())) })
+    }
 
     /// Sorted names. It may cost as much as the whole pool is large: never call it during a takeover.
     fn list(&self, prefix: &str) -> Pending<Vec<String>>;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::{Guard, Pending, Space, Store, StoreError, locks::Mutex};
+use crate::{Change, Guard, Pending, Space, Store, StoreError, Version, locks::Mutex};
 
 /// Every future is ready when it is first polled, and `pause` does not wait. Clones share their objects.
 #[derive(Clone, Default)]
@@ -16,9 +16,12 @@ struct Objects {
     used: u64,
     capacity: u64,
     reserve: u64,
+    objects_made: u64,
 }
 
 struct Object {
+    /// Tells it from the others that have had its name.
+    number: u64,
     data: Vec<u8>,
     guard: Guard,
     is_readable: bool,
@@ -26,6 +29,10 @@ struct Object {
 }
 
 impl Object {
+    fn version(&self) -> Version {
+        Version::of((self.number, self.guard.epoch, self.guard.position))
+    }
+
     fn read(&self, offset: u64, length: usize) -> Result<Bytes, StoreError> {
         let start = offset.min(self.data.len() as u64) as usize;
         let end = start.saturating_add(length).min(self.data.len());
@@ -38,7 +45,7 @@ impl Object {
 
 impl Default for Objects {
     fn default() -> Self {
-        Self { by_name: BTreeMap::new(), used: 0, capacity: 1 << 40, reserve: 0 }
+        Self { by_name: BTreeMap::new(), used: 0, capacity: 1 << 40, reserve: 0, objects_made: 0 }
     }
 }
 
@@ -52,6 +59,18 @@ impl Objects {
     fn check(&mut self, name: &str, expected: Guard) -> Result<usize, StoreError> {
         let object = self.get(name)?;
         if object.guard == expected { Ok(object.data.len()) } else { Err(StoreError::Refused) }
+    }
+
+    fn insert(&mut self, name: &str, data: Bytes, guard: Guard) -> Option<Object> {
+        self.objects_made += 1;
+        let object = Object {
+            number: self.objects_made,
+            data: data.into(),
+            guard,
+            is_readable: true,
+            bad_sectors: 0..0,
+        };
+        self.by_name.insert(name.to_owned(), object)
     }
 
     fn resize(&mut self, from: usize, to: usize) -> Result<(), StoreError> {
@@ -108,10 +127,7 @@ impl MemoryStore {
     pub fn put_back(&self, name: &str, (data, guard): (Bytes, Guard)) {
         let mut objects = self.0.lock();
         objects.used += data.len() as u64;
-        let replaced = objects.by_name.insert(
-            name.to_owned(),
-            Object { data: data.into(), guard, is_readable: true, bad_sectors: 0..0 },
-        );
+        let replaced = objects.insert(name, data, guard);
         objects.used -= replaced.map_or(0, |object| object.data.len() as u64);
     }
 
@@ -146,13 +162,7 @@ impl Store for MemoryStore {
                 return Err(StoreError::Exists);
             }
             objects.resize(0, data.len())?;
-            let object = Object {
-                data: data.into(),
-                guard: Guard { epoch, position: 0 },
-                is_readable: true,
-                bad_sectors: 0..0,
-            };
-            objects.by_name.insert(name.to_owned(), object);
+            objects.insert(name, data, Guard { epoch, position: 0 });
             Ok(())
         })
     }
@@ -197,6 +207,28 @@ impl Store for MemoryStore {
                 objects.used -= objects.by_name.remove(name).map_or(0, |object| object.data.len() as u64);
             }
             Ok(())
+        })
+    }
+
+    fn version(&self, name: &str) -> Pending<Version> {
+        self.run(name, |objects, name| {
+            objects.by_name.get(name).map(Object::version).ok_or(StoreError::Missing)
+        })
+    }
+
+    fn change_version(&self, name: &str, expected: Version, change: Change) -> Pending<()> {
+        self.run(name, move |objects, name| {
+            let object = objects.by_name.get(name).ok_or(StoreError::Missing)?;
+            let before =
+                (object.version() == expected).then_some(object.data.len()).ok_or(StoreError::Refused)?;
+            match change {
+                Change::Delete => objects.resize(before, 0).map(|()| _ = objects.by_name.remove(name)),
+                Change::Replace(epoch, data) => {
+                    objects.resize(before, data.len())?;
+                    objects.insert(name, data, Guard { epoch, position: 0 });
+                    Ok(())
+                }
+            }
         })
     }
 

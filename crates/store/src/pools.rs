@@ -3,7 +3,7 @@
 //! Two clusters in one pool would give their objects the same names, and each would delete the other's as garbage.
 //! So a new cluster labels its pools before it uses them, and every process reads the label before anything else.
 
-use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, fs::File, path::Path, sync::Arc};
 
 use async_lock::OnceCell;
 use bytes::Bytes;
@@ -12,16 +12,13 @@ use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Guard, LocalStore, Login, Pending, RadosStore, Reserve, SetupError, SharedStore, Store, StoreConfig,
-    StoreError,
+    Guard, LocalStore, Login, Pending, PoolState, RadosStore, Reserve, SetupError, SharedStore, Store,
+    StoreConfig, StoreError, Turn,
     config::Pool,
+    label::{LABEL, Label},
     layer::{Layer, Layered},
+    writes::persist,
 };
-
-/// The object that holds the label.
-const LABEL: &str = "cluster-id";
-const TRIES: u32 = 3;
-const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 
 /// One cluster's two pools, which may be one and the same. Its methods block the thread.
 #[derive(Clone, Debug)]
@@ -29,6 +26,19 @@ pub struct Pools {
     pub cluster: String,
     pub store: StoreConfig,
     reserve: Reserve,
+    stand_ins: Option<StandIns>,
+}
+
+#[derive(Clone)]
+struct StandIns {
+    metadata: SharedStore,
+    data: SharedStore,
+}
+
+impl fmt::Debug for StandIns {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("StandIns")
+    }
 }
 
 /// Where two pools lie: their names in Ceph, or their folders.
@@ -38,17 +48,14 @@ pub struct Places {
     pub data: String,
 }
 
-/// What the label of one pool should say.
-#[derive(Clone)]
-struct Label {
-    /// The pool, in words for an error.
-    pool: String,
-    text: String,
-}
-
 impl Pools {
     pub fn new(cluster: String, store: StoreConfig) -> Pools {
-        Pools { cluster, store, reserve: Reserve::Spared }
+        Pools { cluster, store, reserve: Reserve::Spared, stand_ins: None }
+    }
+
+    /// With these stores in the place of the configured ones, so that a test can come between a command and each operation.
+    pub fn with_stand_ins(self, metadata: SharedStore, data: SharedStore) -> Pools {
+        Pools { stand_ins: Some(StandIns { metadata, data }), ..self }
     }
 
     /// For those who must work on a full store, and write little there.
@@ -59,24 +66,28 @@ impl Pools {
     /// Labels both pools of a new cluster, or neither.
     pub fn claim(&self) -> Result<(), SetupError> {
         let [metadata_label, data_label] = self.labels();
-        let metadata = self.store.open(Pool::Metadata, self.reserve)?;
-        let data = self.store.open(Pool::Data, self.reserve)?;
-        self.ensure_fit_for_journals(&metadata, &metadata_label)?;
+        let metadata = self.open(Pool::Metadata)?;
+        let data = self.open(Pool::Data)?;
+        if block_on(metadata_label.load(&metadata)).map_err(wrong)?.is_none() {
+            self.ensure_fit_for_journals()?;
+        }
         block_on(metadata_label.write(&metadata)).map_err(wrong)?;
         block_on(data_label.write(&data)).inspect_err(|_| _ = block_on(metadata.delete(LABEL))).map_err(wrong)
     }
 
-    /// Journals, tables, manifests and the rank map.
+    /// Journals, tables, manifests and the rank map. Opening it ends a restore that has yet to erase anything.
     pub fn open_metadata(&self) -> Result<SharedStore, SetupError> {
-        let ([label, _], store) = (self.labels(), self.store.open(Pool::Metadata, self.reserve)?);
-        block_on(label.check(&store)).map_err(wrong)?;
+        let ([label, _], store) = (self.labels(), self.open(Pool::Metadata)?);
+        if block_on(label.check(&store)).map_err(wrong)? == PoolState::Preparing {
+            block_on(label.reopen(&self.clone().with_reserve().open(Pool::Metadata)?)).map_err(wrong)?;
+        }
         Ok(store)
     }
 
     /// File contents. The label is checked before the first operation, so that a server can start while this
     /// pool is down. In another cluster's pool, every operation fails with [`StoreError::Foreign`].
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {
-        let ([_, label], store) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
+        let ([_, label], store) = (self.labels(), self.open(Pool::Data)?);
         let check = CheckFirst { label, store: store.clone(), passed: OnceCell::new() };
         Ok(Arc::new(Layered(Arc::new(check), store)))
     }
@@ -84,7 +95,7 @@ impl Pools {
     /// Fails unless the data pool answers and is this cluster's, and this process could make the object `writable` there.
     /// A pool that is merely full passes, since it must be possible to delete files. It waits through an outage.
     pub fn prove_data(&self, writable: Option<&str>) -> Result<(), SetupError> {
-        let ([_, label], store) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
+        let ([_, label], store) = (self.labels(), self.open(Pool::Data)?);
         block_on(label.check(&store)).map_err(wrong)?;
         let Some(object) = writable else { return Ok(()) };
         let probed = match self.store.open_rados(Pool::Data)? {
@@ -105,12 +116,9 @@ impl Pools {
         }
     }
 
-    /// It must be this cluster's, or nobody's. And a journal grows by small appends, which an erasure-coded pool does
-    /// not take.
-    fn ensure_fit_for_journals(&self, metadata: &SharedStore, label: &Label) -> Result<(), SetupError> {
-        if block_on(metadata.guard(LABEL)) != Err(StoreError::Missing) {
-            return block_on(label.check(metadata)).map_err(wrong);
-        }
+    /// A journal grows by small appends, which an erasure-coded pool does not take.
+    pub fn ensure_fit_for_journals(&self) -> Result<(), SetupError> {
+        let [label, _] = self.labels();
         match self.store.open_rados(Pool::Metadata)? {
             Some(rados) if rados.is_erasure_coded().map_err(wrong)? => Err(SetupError::Wrong(format!(
                 "{} is erasure-coded, and cannot hold journals: give the metadata a replicated pool",
@@ -120,27 +128,28 @@ impl Pools {
         }
     }
 
-    /// The metadata pool, which may have lost its label, and the data pool.
+    /// The metadata pool, which may be closed or have lost its label, and the data pool. That must be
+    /// [checked](Self::check_data_to_restore) before it is used.
     pub fn open_to_restore(&self) -> Result<(SharedStore, SharedStore), SetupError> {
-        let ([metadata_label, data_label], metadata) =
-            (self.labels(), self.store.open(Pool::Metadata, self.reserve)?);
-        self.ensure_fit_for_journals(&metadata, &metadata_label)?;
-        let data = self.store.open(Pool::Data, self.reserve)?;
+        Ok((self.open(Pool::Metadata)?, self.open(Pool::Data)?))
+    }
+
+    pub fn check_data_to_restore(&self) -> Result<(), SetupError> {
+        let [metadata_label, data_label] = self.labels();
         if data_label.text != metadata_label.text {
-            block_on(data_label.check(&data)).map_err(wrong)?;
+            block_on(data_label.check(&self.open(Pool::Data)?)).map_err(wrong)?;
         }
-        Ok((metadata, data))
+        Ok(())
     }
 
     /// Labels a data pool that has nothing of a file system, for a backup that brings the contents. Any other is left alone.
     pub fn claim_data_if_new(&self) -> Result<(), SetupError> {
-        let ([metadata_label, label], data) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
-        // A shared pool's label is the metadata's, which a restore writes last.
-        if label.text == metadata_label.text || block_on(data.guard(LABEL)) != Err(StoreError::Missing) {
+        let ([metadata_label, label], data) = (self.labels(), self.open(Pool::Data)?);
+        // A shared pool's label is the metadata's.
+        if label.text == metadata_label.text || block_on(label.load(&data)).map_err(wrong)?.is_some() {
             return Ok(());
         }
-        self.ensure_fit_for_journals(&self.store.open(Pool::Metadata, self.reserve)?, &metadata_label)?;
-        if block_on(data.list("")).map_err(wrong)?.is_empty() {
+        if block_on(persist(&data, || data.list(""))).map_err(wrong)?.is_empty() {
             block_on(label.write(&data)).map_err(wrong)?;
         }
         Ok(())
@@ -149,7 +158,7 @@ impl Pools {
     /// Until the result is dropped, no [`Store::delete_up_to`] lies between its look and its removal. On RADOS none
     /// ever does.
     pub fn hold_deletions(&self) -> Result<Vec<File>, SetupError> {
-        let (StoreConfig::Local { .. }, Places { metadata, data }) = (&self.store, self.places()) else {
+        let (StoreConfig::Local { .. }, None) = (&self.store, &self.stand_ins) else {
             return Ok(Vec::new());
         };
         let hold = |folder: String| {
@@ -162,20 +171,23 @@ impl Pools {
                 _ => Ok(lock),
             }
         };
+        let Places { metadata, data } = self.places();
         BTreeSet::from([metadata, data]).into_iter().map(|it| hold(it).map_err(SetupError::Wrong)).collect()
     }
 
-    /// Takes the label off, so that no daemon starts on half of a restore.
-    pub fn close_metadata(&self, metadata: &SharedStore) -> Result<(), SetupError> {
-        block_on(persist(metadata, || metadata.delete(LABEL))).map_err(wrong)
+    /// One that has yet to be taken.
+    pub fn turn(&self, metadata: SharedStore) -> Turn {
+        let [label, _] = self.labels();
+        Turn::new(label, metadata)
     }
 
-    pub fn is_metadata_closed(&self, metadata: &SharedStore) -> bool {
-        block_on(metadata.guard(LABEL)) == Err(StoreError::Missing)
-    }
-
-    pub fn reopen_metadata(&self, metadata: &SharedStore) -> Result<(), SetupError> {
-        block_on(self.labels()[0].write(metadata)).map_err(wrong)
+    fn open(&self, pool: Pool) -> Result<SharedStore, SetupError> {
+        match &self.stand_ins {
+            Some(StandIns { metadata, data }) => {
+                Ok(if pool == Pool::Metadata { metadata } else { data }.clone())
+            }
+            None => self.store.open(pool, self.reserve),
+        }
     }
 
     pub fn places(&self) -> Places {
@@ -225,69 +237,6 @@ impl Pools {
     }
 }
 
-impl Label {
-    async fn write(&self, store: &SharedStore) -> Result<(), StoreError> {
-        match persist(store, || store.create(LABEL, 0, self.text.clone().into())).await {
-            Err(StoreError::Exists) => self.check(store).await,
-            other => other.map_err(|error| self.unusable(error)),
-        }
-    }
-
-    async fn check(&self, store: &SharedStore) -> Result<(), StoreError> {
-        let Label { pool, text } = self;
-        match persist(store, || store.read(LABEL, 0, 1024)).await {
-            Ok(found) if found == text.as_bytes() => Ok(()),
-            Ok(found) => Err(StoreError::Foreign(format!(
-                "{pool} holds {}, so it cannot hold {text}: give each cluster empty pools of its own. If the pool is \
-                 this cluster's, its object `{LABEL}` is damaged, and should hold just the words `{text}`",
-                found.escape_ascii()
-            ))),
-            Err(StoreError::Damaged(why)) => Err(StoreError::Foreign(format!(
-                "the object `{LABEL}` in {pool} is damaged ({why}): it should hold just the words `{text}`"
-            ))),
-            Err(StoreError::Missing) => Err(StoreError::Foreign(format!(
-                "{pool} has no object `{LABEL}`, so it is not the one that holds {text}: \
-                 correct [store] in rankfs.toml, or `rankfs restore` a metadata pool that was lost"
-            ))),
-            Err(error) => Err(self.unusable(error)),
-        }
-    }
-
-    fn unusable(&self, error: StoreError) -> StoreError {
-        match error {
-            StoreError::Unknown(why) => StoreError::Unknown(format!("{}: {why}", self.pool)),
-            other => other,
-        }
-    }
-}
-
-/// Like [`Store::create`], but it tries again, and takes an object that is just as it would have made it for its own.
-/// A create that was sent twice finds the first one's.
-pub async fn create_exactly(
-    store: &SharedStore,
-    name: &str,
-    epoch: u64,
-    data: Bytes,
-) -> Result<(), StoreError> {
-    match persist(store, || store.create(name, epoch, data.clone())).await {
-        Err(StoreError::Exists) => {
-            let (found, guard) = persist(store, || store.load(name)).await?;
-            if found == data && guard.epoch == epoch { Ok(()) } else { Err(StoreError::Exists) }
-        }
-        other => other,
-    }
-}
-
-async fn persist<T>(store: &SharedStore, operation: impl Fn() -> Pending<T>) -> Result<T, StoreError> {
-    for _ in 1..TRIES {
-        match operation().await {
-            Err(StoreError::Unknown(_)) => store.pause(BETWEEN_TRIES).await,
-            answer => return answer,
-        }
-    }
-    operation().await
-}
-
 fn wrong(error: StoreError) -> SetupError {
     SetupError::Wrong(error.to_string())
 }
@@ -295,7 +244,7 @@ fn wrong(error: StoreError) -> SetupError {
 struct CheckFirst {
     label: Label,
     store: SharedStore,
-    passed: OnceCell<()>,
+    passed: OnceCell<PoolState>,
 }
 
 impl Layer for Arc<CheckFirst> {
@@ -319,18 +268,6 @@ mod tests {
 
     fn pools(cluster: &str, dir: &Path) -> Pools {
         Pools::new(cluster.into(), StoreConfig::Local { dir: dir.into() })
-    }
-
-    #[test]
-    fn a_create_that_is_sent_again_succeeds_and_anothers_does_not() {
-        let store: SharedStore = Arc::new(crate::MemoryStore::new());
-        let create =
-            |epoch, data: &'static str| block_on(create_exactly(&store, "object", epoch, data.into()));
-        assert_eq!([create(1, "ours"), create(1, "ours")], [Ok(()), Ok(())]);
-        assert_eq!(
-            [create(1, "theirs"), create(2, "ours")],
-            [Err(StoreError::Exists), Err(StoreError::Exists)]
-        );
     }
 
     #[test]

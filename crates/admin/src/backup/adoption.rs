@@ -9,19 +9,14 @@ use rankfs_database::inspect::{Inspector, Past};
 use rankfs_namespace::rows::Table;
 use rankfs_proto::control::RANK_OBJECTS;
 use rankfs_rank::Edit;
-use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
+use rankfs_store::{PoolState, SharedStore, StoreError, create_exactly};
 
-use super::{Present, named::block_called};
+use super::{Present, named::block_called, stopped::Stopped};
 
 /// In the data pool. It has the id of the cluster whose backups may be restored here.
 const OBJECT: &str = "restored-from";
 
-pub fn ensure_allowed(
-    store: &SharedStore,
-    data: &SharedStore,
-    cluster: &str,
-    present: Present,
-) -> Result<()> {
+pub fn ensure_allowed(Stopped { store, data, .. }: &Stopped, cluster: &str, present: Present) -> Result<()> {
     let refusal = format!("the backup is of another cluster, {cluster}");
     let is_allowed = match block_on(data.load(OBJECT)) {
         Err(StoreError::Missing) => {
@@ -37,13 +32,16 @@ pub fn ensure_allowed(
     Ok(())
 }
 
-pub fn begin(pools: &Pools, store: &SharedStore, data: &SharedStore, cluster: &str) -> Result<()> {
-    if block_on(data.guard(OBJECT)) == Err(StoreError::Missing) {
-        pools.close_metadata(store)?;
-        block_on(create_exactly(data, OBJECT, 0, cluster.to_owned().into()))
-            .context("cannot write to the data pool")?;
+pub fn begin(stopped: &Stopped, cluster: &str) -> Result<()> {
+    match block_on(stopped.data.guard(OBJECT)) {
+        Err(StoreError::Missing) => {}
+        marked => return marked.map(drop).context("cannot read the data pool"),
     }
-    Ok(())
+    if stopped.state == PoolState::Preparing {
+        block_on(stopped.turn.leave_pool(PoolState::Closed))?;
+    }
+    block_on(create_exactly(&stopped.data, OBJECT, 0, cluster.to_owned().into()))
+        .context("cannot write to the data pool")
 }
 
 fn is_unused(store: &SharedStore, data: &SharedStore) -> Result<bool> {

@@ -38,12 +38,9 @@ pub async fn make(data: &SharedStore, generation: Generation, places: Places) ->
     }
 }
 
-/// After this the restore's seals hold for good.
-pub async fn confirm(data: &SharedStore, generation: Generation) -> Result<()> {
-    match settle(data, generation, CONFIRMED).await.context("cannot write to the data pool")? {
-        Some(CONFIRMED) => Ok(()),
-        _ => bail!("a server has been at work meanwhile, so nothing was erased: stop it, and restore again"),
-    }
+/// After this the restore's seals hold for good. False if a server has come first.
+pub async fn confirm(data: &SharedStore, generation: Generation) -> Result<bool> {
+    Ok(settle(data, generation, CONFIRMED).await.context("cannot write to the data pool")? == Some(CONFIRMED))
 }
 
 /// For the file system of generation `own`, which has been put back and must be able to free what later restores have sealed.
@@ -57,8 +54,8 @@ pub async fn take_back_after(data: &SharedStore, own: Generation) -> Result<Gene
             loaded => loaded.context("cannot read the data pool")?,
         };
         last = Generation(generation);
-        if let Ok((_, [CONFIRMED])) = postcard::take_from_bytes::<Claim>(&claim) {
-            let abandoned = [&claim[..claim.len() - 1], &[ABANDONED]].concat();
+        if let Ok((_, outcome @ ([] | [CONFIRMED]))) = postcard::take_from_bytes::<Claim>(&claim) {
+            let abandoned = [&claim[..claim.len() - outcome.len()], &[ABANDONED]].concat();
             data.swap(&name, guard, abandoned.into()).await.context("cannot write to the data pool")?;
         }
     }
@@ -157,17 +154,17 @@ mod tests {
         let data = pool_with_a_block();
         let begun = [1, 2].map(|number| begin_restore(&data, number));
         assert!(is_deleted_by(&without_abandoned_restores(data.clone())));
-        assert!(begun.into_iter().all(|generation| block_on(confirm(&data, generation)).is_err()));
+        assert!(begun.into_iter().all(|generation| !block_on(confirm(&data, generation)).unwrap()));
     }
 
     #[test]
     fn a_confirmed_restore_keeps_what_it_has_sealed_whatever_came_before_and_after() {
         let data = pool_with_a_block();
         begin_restore(&data, 1);
-        block_on(confirm(&data, begin_restore(&data, 2))).unwrap();
+        assert!(block_on(confirm(&data, begin_restore(&data, 2))).unwrap());
         begin_restore(&data, 3);
         assert!(!is_deleted_by(&without_abandoned_restores(data.clone())));
-        block_on(confirm(&data, Generation(3))).unwrap();
+        assert!(block_on(confirm(&data, Generation(3))).unwrap());
     }
 
     #[test]
@@ -178,6 +175,6 @@ mod tests {
         block_on(server.delete_up_to("another", Generation(0).last_epoch())).unwrap();
         let next = begin_restore(&data, 2);
         assert!(!is_deleted_by(&server));
-        block_on(confirm(&data, next)).unwrap();
+        assert!(block_on(confirm(&data, next)).unwrap());
     }
 }

@@ -15,7 +15,7 @@ use rankfs_proto::{
     snapshot::{Snapshot, SnapshotId},
 };
 use rankfs_rank::Ledger;
-use rankfs_store::{Pools, SharedStore};
+use rankfs_store::{Pools, SharedStore, StoreError};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -80,15 +80,16 @@ impl CopyOut<'_> {
             contents: None,
         };
         let meter = Meter::new("copying", options.bytes_per_second);
-        let (mut lost, mut has_read_all) = (BTreeSet::new(), true);
+        let (mut lost, mut has_read_all, has_damage) = (BTreeSet::new(), true, folder.begin_mending()?);
         if options.metadata_only {
-            self.copy_tables(&store, &mut index, &meter, |_| None)?;
+            self.copy_tables(&store, &mut index, &meter, |_| Ok(None))?;
             // The copies are verified, since the originals may have been read differently, or have changed since.
             index.ranks = verified(&index.ranks, &folder.as_store())?;
         } else {
-            let (ranks, has_damage) = (index.ranks.clone(), folder.has_damage()?);
+            let ranks = index.ranks.clone();
             (lost, has_read_all) = match self.copy_all(&store, &mut index, &meter, has_damage) {
                 Err(error) if !has_damage && !self.earlier.is_empty() && error.is::<Unreadable>() => {
+                    folder.ensure_answered()?;
                     eprintln!(
                         "rankfs: nothing in {} is taken on trust, since {error:#}",
                         folder.path().display()
@@ -123,6 +124,8 @@ impl CopyOut<'_> {
             let catalog = index.contents.as_ref().filter(|it| it.lineage == lineage && it.lost == 0)?;
             Some((index, catalog))
         });
+        // After a restore it may need files that no backup has looked at since they were found damaged.
+        let rereads = rereads || (last.is_none() && folder.has_had_damage()?);
         // A new number may give up every older backup at once, and costs a reading of all tables anyway.
         let keeps_as_before = self.earlier().next_back().is_some_and(|latest| latest.keep == options.keep);
         let trusted = last.filter(|(_, catalog)| {
@@ -133,10 +136,11 @@ impl CopyOut<'_> {
         let reads_all = trusted.is_none()
             || index.ranks.iter().map(RankImage::table_bytes).sum::<u64>() < SMALL_TABLE_BYTES;
         let lengths = self.copy_tables(store, index, meter, |name| {
-            let (last, catalog) = last?;
-            let (hash, length) = (*last.objects.get(name)?, *catalog.lengths.get(name)?);
-            let is_there = folder.length(name).is_ok_and(|found| found == Some(length));
-            (is_there && (!reads_all || folder.read_object(name, hash).is_ok())).then_some((hash, length))
+            let known = last.and_then(|(last, it)| Some((*last.objects.get(name)?, *it.lengths.get(name)?)));
+            let Some((hash, length)) = known else { return Ok(None) };
+            let is_there = folder.length(name)? == Some(length);
+            Ok((is_there && (!reads_all || folder.read_object(name, hash)?.is_ok()))
+                .then_some((hash, length)))
         })?;
         for image in &index.ranks {
             block_on(image.ledger::<Ledger>(folder.as_store()))
@@ -148,7 +152,9 @@ impl CopyOut<'_> {
         let copied =
             Copier { folder, data: &data, meter, rereads }.copy(&mut index.ranks, base, &options.left_out);
         let Outcome { packs, left_out, lost } = copied?;
-        let left_out = (!options.left_out.is_empty()).then(|| left_out.write(folder)).transpose()?;
+        let left_out = (!options.left_out.is_empty() || !left_out.is_empty())
+            .then(|| left_out.write(folder))
+            .transpose()?;
         index.contents = Some(Catalog {
             lineage,
             begun_afresh: trusted.map_or(snapshot.time, |(_, catalog)| catalog.begun_afresh),
@@ -166,24 +172,27 @@ impl CopyOut<'_> {
         store: &SharedStore,
         index: &mut Index,
         meter: &Meter,
-        known: impl Fn(&String) -> Option<(u64, u64)> + Sync,
+        known: impl Fn(&String) -> Result<Option<(u64, u64)>> + Sync,
     ) -> Result<BTreeMap<String, u64>> {
         let present: BTreeMap<_, _> = self.earlier().flat_map(|index| &index.objects).collect();
         let keys: BTreeSet<_> = index.ranks.iter().flat_map(RankImage::keys).collect();
         let names = index.ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
         let copy = |name: &String| {
-            if let known @ Some(_) = known(name) {
+            if let known @ Some(_) = known(name)? {
                 return Ok(known);
             }
-            let sound_copy = present.get(name).and_then(|&&hash| {
-                self.folder.read_object(name, hash).ok().map(|bytes| (hash, bytes.len() as u64))
-            });
+            let sound_copy = match present.get(name) {
+                Some(&&hash) => {
+                    self.folder.read_object(name, hash)?.ok().map(|bytes| (hash, bytes.len() as u64))
+                }
+                None => None,
+            };
             if sound_copy.is_some() && self.options.metadata_only {
                 return Ok(sound_copy);
             }
             let bytes = match block_on(store.load(name)) {
                 Ok((bytes, _)) => bytes,
-                Err(_) if keys.contains(name) => return Ok(None),
+                Err(StoreError::Missing | StoreError::Damaged(_)) if keys.contains(name) => return Ok(None),
                 Err(error) => return Err(error).context(format!("cannot read {name}")),
             };
             let (hash, length) = (xxh3_64(&bytes), bytes.len() as u64);

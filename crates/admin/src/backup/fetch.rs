@@ -9,7 +9,7 @@ use std::{
     fs::{self, DirBuilder, File},
     os::unix::{
         ffi::OsStrExt,
-        fs::{DirBuilderExt, FileExt, PermissionsExt, lchown, symlink},
+        fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt, lchown, symlink},
     },
     path::{Path, PathBuf},
 };
@@ -33,7 +33,6 @@ use super::{
     Destination,
     contents::{block_file, left_out::LeftOut, packs_as_store},
     folder::Folder,
-    medium::as_store,
     meter::Meter,
 };
 use crate::{
@@ -131,6 +130,10 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
         })
     })?;
     let Progress { mut fetched, mut directories, .. } = progress;
+    folder.ensure_answered()?;
+    if !fetched.problems.is_empty() {
+        folder.ensure_it_still_has(name)?;
+    }
     // A directory that cannot be written cannot be moved either.
     let top = (!directories.is_empty()).then(|| directories.remove(0));
     for (place, node, body) in directories.iter().rev() {
@@ -152,6 +155,9 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
             let set = set_attributes(&path_of(&made).join("."), &node, &body);
             fetched.problems.extend(set.err().map(|it| fetcher.explain(&staged, it)));
         }
+        // The files' bytes have been synced, and their names and attributes have not.
+        rustix::fs::syncfs(File::open(path_of(&held))?)
+            .with_context(|| format!("cannot sync {}", target.display()))?;
     }
     Ok(Fetched { bytes: fetcher.meter.copied(), ..fetched })
 }
@@ -235,8 +241,7 @@ impl Fetcher<'_> {
                 }
             });
             for image in self.ranks {
-                block_on(image.read_tails(
-                    self.packs.clone(),
+                block_on(image.packs_in(self.packs.clone()).read_tails(
                     tails.remove(&image.rank).unwrap_or_default(),
                     |key, _, tail| {
                         let value = tail.map(|tail| [&heads[&key[..]][..], &tail].concat());
@@ -260,7 +265,7 @@ impl Fetcher<'_> {
             Kind::File => {
                 ensure!(!core.lacks_contents(), "it was imported without its contents");
                 ensure!(!body.has_lost_a_pack, "the pack that has its contents is missing or damaged");
-                let file = File::create_new(place)?;
+                let file = File::options().write(true).create_new(true).mode(0o600).open(place)?;
                 self.write(ino, &file, core.size, &body.extents)
                     .inspect_err(|_| _ = fs::remove_file(place))?;
             }
@@ -281,9 +286,9 @@ impl Fetcher<'_> {
                 Data::Inline(ref bytes) => bytes.clone(),
                 Data::Block { .. } if self.left_out.has(ino) => bail!("it was left out of the backup"),
                 Data::Block { block, skip, length } => {
-                    let (medium, name) = (self.folder.medium.clone(), block_file(&block));
-                    let shown = self.folder.shown(&name);
-                    let copy = as_store(move |_, range| medium.read(&name, range));
+                    let name = block_file(&block);
+                    let (shown, copy) =
+                        (self.folder.shown(&name), self.folder.as_store_of(move |_| Some(name.clone())));
                     match block_on(rankfs_blocks::get(&*copy, &block, skip..skip + length, None)) {
                         Ok((bytes, _)) => bytes,
                         Err(rankfs_blocks::ReadError::Store(error)) => bail!("{error}"),

@@ -22,6 +22,8 @@ pub(crate) mod orphans;
 pub(crate) mod replaced;
 mod restore;
 mod retention;
+mod room;
+mod stopped;
 mod verify;
 
 use std::{
@@ -58,10 +60,15 @@ use self::{
     copy_out::{CopyOut, Draft, verified},
     folder::{Backup, Folder},
     index::Index,
+    verify::Verifier,
 };
 pub(crate) use self::{
+    contents::{
+        mender::{Mend, Mender},
+        needed::by_soundness,
+    },
     copies::Copies,
-    restore::{ensure_stopped, is_listening},
+    stopped::{ensure_stopped, is_listening},
 };
 use crate::{
     frozen::with_threads,
@@ -128,21 +135,28 @@ async fn back_up_blocking(
         !options.metadata_only || backups.iter().all(|backup| backup.index.contents.is_none()),
         "{path} has backups with contents, which those without would push out: name another folder"
     );
-    remove_unfinished(client, &folder, &backups).await?;
+    for name in remove_unfinished(client, &folder, &backups).await? {
+        eprintln!(
+            "rankfs: a backup that was begun in this folder under another path, or in the one that this is a copy of, has left \
+             the snapshot {name}: remove it unless that folder has finished it"
+        );
+    }
     if backups.is_empty() {
         snapshots::ensure_room_for_another_backup(client).await?;
     }
     options.keep = options.keep.or(backups.last().and_then(|latest| latest.index.keep));
     let keep = options.keep;
-    // Only those that leave no place for another snapshot.
-    let mut spared = give_up_surplus(client, &folder, &mut backups, Some(NonZeroU16::MAX)).await?;
-    folder.keep_only(&backups)?;
+    // The cluster may have no place left for the new snapshot. No backup goes yet for any other reason.
+    let mut spared = give_up_surplus(client, &folder, &mut backups, Some(NonZeroU16::MAX)).await?.spared;
 
     // Backups that start together often come here in one millisecond, and each folder knows its snapshots by their names.
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos());
     let has_surplus = keep.is_some_and(|it| backups.len() > it.get().into());
+    // What a killed backup has left stays while there is room. This one may copy the same names again, and in S3 a deletion
+    // may land late.
+    let can_make_room = has_surplus || !folder.leftovers(&backups)?.is_empty();
     let noted = folder.note_begun(&name);
-    if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
+    if !(can_make_room && noted.as_ref().is_err_and(is_for_want_of_room)) {
         noted?;
     }
     let (earlier_map, pools) = (client.map(), config.pools().with_reserve());
@@ -162,12 +176,16 @@ async fn back_up_blocking(
     let free = |backups: &[Backup]| with_threads(|| sweep(&folder, backups));
     let mut copied = copy(&backups);
     // A lower number must help on a disk that has no room for one more.
-    if has_surplus && copied.as_ref().is_err_and(is_for_want_of_room) {
+    if can_make_room && copied.as_ref().is_err_and(is_for_want_of_room) {
         copied = async {
-            verify_in_the_store(&pools, snapshot.id)?;
-            spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
+            if has_surplus {
+                verify_in_the_store(&pools, snapshot.id)?;
+                spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?.spared);
+            }
             folder.keep_only(&backups)?;
-            free(&backups)?;
+            if !backups.is_empty() {
+                free(&backups)?;
+            }
             folder.note_begun(&name)?;
             copy(&backups)
         }
@@ -177,9 +195,11 @@ async fn back_up_blocking(
         Ok(draft) => draft,
         Err(error) => {
             // A backup that has filled the disk must not leave it full. A first one may have taken weeks, and spoils no other.
-            _ = folder.keep_only(&backups);
-            if is_for_want_of_room(&error) && !backups.is_empty() {
-                _ = free(&backups);
+            if is_for_want_of_room(&error) {
+                _ = folder.keep_only(&backups);
+                if !backups.is_empty() {
+                    _ = free(&backups);
+                }
             }
             _ = remove_unfinished(client, &folder, &backups).await;
             // The folder may have had no room to note this one, or may be gone.
@@ -203,8 +223,14 @@ async fn back_up_blocking(
             lost.len()
         );
     }
-    folder.forget_damage()?;
-    spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
+    folder.end_mending()?;
+    let given_up = give_up_surplus(client, &folder, &mut backups, keep).await?;
+    if let Some(problem) = given_up.damage_in_the_latest {
+        bail!(
+            "{name} is not whole, since {problem}. The older backups stay, and the next one copies that again"
+        );
+    }
+    spared.extend(given_up.spared);
     let noted = async {
         let (places, data) = (pools.places(), pools.open_data()?);
         anyhow::Ok(timeout(DATA_POOL_PATIENCE, home::make(&data, &places)).await??)
@@ -220,7 +246,8 @@ async fn back_up_blocking(
             "rankfs: what a repair may have left in the data pool stays until the next backup: {error:#}"
         );
     }
-    let bytes = folder.keep_only(&backups)?;
+    folder.keep_only(&backups)?;
+    let bytes = folder.metadata_bytes(&backups)?;
     // That reads every table and lists every block, so a large folder does it only once a week, or to keep fewer.
     let sweeps = !options.metadata_only && has_read_all;
     if sweeps && let Err(error) = free(&backups) {
@@ -251,31 +278,63 @@ fn listed(backups: &[Backup]) -> Vec<Listed> {
 
 /// Removes the snapshots that this folder's backups have taken and do not need: those of interrupted ones, which would crowd
 /// out the finished, and those of backups that have their own contents.
-async fn remove_unfinished(client: &Client, folder: &Folder, backups: &[Backup]) -> Result<()> {
-    let all = snapshots::ask(client, SnapshotRequest::List).await?;
-    for snapshot in folder.begun()?.iter().filter_map(|name| all.named(name)) {
-        if backups.iter().all(|it| it.index.snapshot.name != snapshot.name || it.index.contents.is_some()) {
-            snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
+///
+/// Returns those that another folder may have begun, and that it has therefore left.
+async fn remove_unfinished(client: &Client, folder: &Folder, backups: &[Backup]) -> Result<Vec<String>> {
+    let (all, mut left) = (snapshots::ask(client, SnapshotRequest::List).await?, Vec::new());
+    for (name, is_own) in folder.begun()? {
+        let is_needed =
+            backups.iter().any(|it| it.index.snapshot.name == name && it.index.contents.is_none());
+        match all.named(&name).filter(|_| !is_needed) {
+            Some(snapshot) if is_own => {
+                _ = snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?
+            }
+            Some(_) => left.push(name),
+            None => {}
         }
     }
-    Ok(())
+    Ok(left)
 }
 
-/// Returns the snapshots that it has [spared](Copied::spared).
+struct GivenUp {
+    /// See [`Copied::spared`].
+    spared: Vec<String>,
+    damage_in_the_latest: Option<String>,
+}
+
+/// How many of the oldest `surplus` may go, given that a later one must have been read and found whole. Also returns what is
+/// wrong with the latest, if it came to reading that.
+fn proved_surplus(folder: &Folder, backups: &[Backup], surplus: usize) -> Result<(usize, Option<String>)> {
+    let (verifier, mut in_the_latest) = (Verifier::new(folder), None);
+    // One that lacks something is no replacement for those before it.
+    let is_complete = |&at: &usize| backups[at].index.contents.as_ref().is_none_or(|it| it.lost == 0);
+    for at in (surplus..backups.len()).chain((1..surplus).rev()).filter(is_complete).filter(|_| surplus > 0) {
+        let (stays, goes) = (&backups[at].index, backups[..at.min(surplus)].iter().map(|it| &it.index));
+        // Within a lineage, what it shares with the oldest it shares with all between.
+        let oldest = goes.unique_by(|it| it.contents.as_ref().map(|it| it.lineage));
+        let problems: Vec<_> =
+            oldest.map(|goes| verifier.problems_beyond(stays, goes)).flatten_ok().try_collect()?;
+        let Some(problem) = problems.into_iter().next() else { return Ok((at.min(surplus), in_the_latest)) };
+        eprintln!("rankfs: {} cannot replace an older backup, since {problem}", stays.snapshot.name);
+        // A full disk may have no room for the note.
+        _ = folder.note_damage();
+        in_the_latest = in_the_latest.or((at + 1 == backups.len()).then_some(problem));
+    }
+    Ok((0, in_the_latest))
+}
+
 async fn give_up_surplus(
     client: &Client,
     folder: &Folder,
     backups: &mut Vec<Backup>,
     keep: Option<NonZeroU16>,
-) -> Result<Vec<String>> {
+) -> Result<GivenUp> {
     let all = snapshots::ask(client, SnapshotRequest::List).await?;
     let times = backups.iter().map(|backup| backup.index.snapshot.time).collect_vec();
     let has_snapshots = backups.first().is_some_and(|oldest| oldest.index.contents.is_none());
     let crowd = if has_snapshots { count_like(BACKUP_PREFIX, &all.snapshots) } else { 0 };
-    // One that lacks something is no replacement for those before it.
-    let is_whole = |backup: &Backup| backup.index.contents.as_ref().is_none_or(|it| it.lost == 0);
-    let surplus =
-        retention::surplus(&times, keep, crowd).min(backups.iter().rposition(is_whole).unwrap_or(0));
+    let (surplus, damage_in_the_latest) =
+        proved_surplus(folder, backups, retention::surplus(&times, keep, crowd))?;
     let mut spared = Vec::new();
     for backup in backups.drain(..surplus) {
         let Index { snapshot, folder: made_in, .. } = &backup.index;
@@ -291,7 +350,7 @@ async fn give_up_surplus(
         }
         folder.forget(&backup)?;
     }
-    Ok(spared)
+    Ok(GivenUp { spared, damage_in_the_latest })
 }
 
 /// Gives each thread an equal share of the items, and returns the results in their order.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_proto::ids::Generation;
-use rankfs_store::{SharedStore, StoreError, create_exactly};
+use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::named::Named;
@@ -24,7 +24,7 @@ pub fn store(data: &SharedStore, generation: Generation, blocks: &Named) -> Resu
     for (number, words) in blocks.words().chunks(WORDS_PER_LIST).into_iter().enumerate() {
         let (name, mut bytes) = (object(generation.0, number), postcard::to_stdvec(&words.collect_vec())?);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        block_on(async { data.delete(&name).await.and(create_exactly(data, &name, 0, bytes.into()).await) })
+        block_on(async { overwrite(data, &name, version_if_any(data, &name).await?, 0, bytes.into()).await })
             .with_context(|| format!("cannot write {name} to the data pool"))?;
     }
     Ok(())

@@ -1,4 +1,5 @@
-//! Blocks that only rows named which a repair has lost. No rank knows of them, so none would ever free them.
+//! Blocks that only rows named which a repair has lost, or that a restore has put back in vain. No rank knows of them, so
+//! none would ever free them.
 //!
 //! Only the lack of any row shows such a block. A repair cannot see that, since it reads the ranks at different moments while
 //! files move between them. A backup is one instant. So a repair only leaves a note, and the next backup does the search.
@@ -30,7 +31,7 @@ use super::{
 /// It is empty. Its epoch is the time of the last such repair, so that only a backup from after that takes it away.
 const NOTE: &str = "rank.0.orphans";
 
-/// For while the ranks are held.
+/// For while the ranks are held or stopped.
 pub fn suspect(store: &SharedStore) -> Result<()> {
     let time = rankfs_net::clock::now().wall.seconds as u64;
     let noted = match block_on(store.create(NOTE, time, Default::default())) {

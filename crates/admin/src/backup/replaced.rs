@@ -6,13 +6,13 @@
 //! Its contents need no copy. The snapshot `restored` keeps every block and pack from before a restore, and the copy is
 //! [discarded](discard_all) before that snapshot is removed.
 
-use std::path::Path;
+use std::{ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
-use rankfs_database::inspect::last_epoch;
+use rankfs_database::inspect::{Inspector, last_epoch};
 use rankfs_monitor::backup::{is_part_of_the_map, raise_map, stored_generation, stored_map};
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
@@ -20,13 +20,13 @@ use rankfs_proto::{
     ids::Generation,
 };
 use rankfs_rank::DEPOSIT_OBJECTS;
-use rankfs_store::{Guard, Pools, SharedStore, StoreError, create_exactly};
+use rankfs_store::{Guard, PoolState, Pools, SharedStore, StoreError, create_exactly};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    claims, in_parallel,
-    restore::{ensure_stopped, is_listening},
+    claims, in_parallel, room,
+    stopped::{Stopped, is_listening},
 };
 use crate::{
     repair::silence::{self, Then},
@@ -52,10 +52,31 @@ struct Object {
     hash: u64,
 }
 
-/// Whether a restore would erase anything. One that was interrupted has closed the pool, and deletes the map first.
-pub fn has_a_file_system(pools: &Pools, store: &SharedStore) -> Result<bool> {
-    let has_map = block_on(store.guard(MAP_OBJECT)) != Err(StoreError::Missing);
-    Ok(has_map || (!pools.is_metadata_closed(store) && !parts_in(store)?.is_empty()))
+/// Whether a restore would erase anything that has not been kept. An interrupted one of an earlier release has left the pool
+/// with no label, and has deleted the map first.
+pub fn has_a_file_system(store: &SharedStore, state: PoolState) -> Result<bool> {
+    let parts = parts_in(store)?;
+    Ok(match state {
+        PoolState::Open | PoolState::Preparing => !parts.is_empty(),
+        PoolState::Closed => parts.iter().any(|name| name == MAP_OBJECT),
+        PoolState::Erasing => false,
+    })
+}
+
+/// For so many bytes that take the place of the pool's file system. They are written once that has been erased, and then must
+/// not fail, so they may use a part of the reserve.
+pub fn ensure_room_to_replace(store: &SharedStore, bytes: u64) -> Result<()> {
+    room::ensure(store, "the metadata pool", bytes, || {
+        Ok(bytes.saturating_sub(table_bytes(store)? + block_on(store.space())?.reserve_bytes / 4))
+    })
+}
+
+/// Of the ranks whose manifests can be read.
+fn table_bytes(store: &SharedStore) -> Result<u64> {
+    let opened = block_on(Inspector::ranks(store))?
+        .into_iter()
+        .map(|rank| block_on(Inspector::open(store.clone(), rank)));
+    Ok(opened.flatten().flatten().map(|rank| rank.table_bytes()).sum())
 }
 
 fn parts_in(store: &SharedStore) -> Result<Vec<String>> {
@@ -81,16 +102,45 @@ fn index_of(generation: u8) -> String {
     format!("{PREFIX}{generation:02}")
 }
 
-/// For a restore that was told to keep nothing, and for the removal of `restored`.
+/// For a restore that was told to keep nothing.
 pub fn discard_all(store: &SharedStore) -> Result<()> {
-    discard(store, PREFIX)
+    discard(store, 0..=Generation::LAST.0)
 }
 
-fn discard(store: &SharedStore, prefix: &str) -> Result<()> {
-    let names = block_on(store.list(prefix)).context("cannot list the metadata pool")?;
+/// For the removal of `restored`, while the cluster serves.
+pub fn discard_all_while_open(pools: &Pools) -> Result<()> {
+    discard_all(&while_open(pools)?)
+}
+
+/// Discards the copy of a restore that has failed before it erased anything.
+pub(super) fn discard_unused(pools: &Pools) -> Result<()> {
+    let store = while_open(pools)?;
+    present_generation(&store)?.map_or(Ok(()), |present| discard(&store, present.0..=present.0))
+}
+
+/// It deletes nothing once a restore has begun.
+fn while_open(pools: &Pools) -> Result<SharedStore> {
+    let (store, _) = silence::watch_both(pools, pools.open_to_restore()?, Then::Wait);
+    let turn = pools.turn(store.clone());
+    block_on(turn.share_while_open())?;
+    Ok(turn.over(store))
+}
+
+fn discard(store: &SharedStore, generations: RangeInclusive<u8>) -> Result<()> {
+    let names = block_on(store.list(PREFIX)).context("cannot list the metadata pool")?;
+    let wanted = index_of(*generations.start())..index_of(generations.end() + 1);
     let (indexes, objects): (Vec<_>, Vec<_>) =
-        names.into_iter().partition(|it| it.len() == index_of(0).len());
+        names.into_iter().filter(|it| wanted.contains(it)).partition(|it| it.len() == index_of(0).len());
     delete(store, &indexes).and_then(|()| delete(store, &objects))
+}
+
+pub fn can_be_undone(store: &SharedStore) -> Result<bool> {
+    Ok(!indexes(store)?.is_empty())
+}
+
+fn indexes(store: &SharedStore) -> Result<Vec<String>> {
+    let names = block_on(store.list(PREFIX)).context("cannot list the metadata pool")?;
+    Ok(names.into_iter().filter(|it| it.len() == index_of(0).len()).collect())
 }
 
 fn delete(store: &SharedStore, names: &[String]) -> Result<()> {
@@ -100,20 +150,22 @@ fn delete(store: &SharedStore, names: &[String]) -> Result<()> {
 
 impl Replaced {
     /// The copy does not count until it is [finished](Self::finish).
-    pub fn copy(store: &SharedStore) -> Result<Replaced> {
+    pub fn copy(Stopped { store, sparing_store, .. }: &Stopped) -> Result<Replaced> {
         let generation = present_generation(store)?.unwrap_or_default().0;
         let index = index_of(generation);
-        discard(store, &index)?;
+        discard(store, generation..=generation)?;
+        let bytes = table_bytes(store)?;
+        room::ensure(store, "the metadata pool", bytes, || Ok(bytes))?;
         let objects = in_parallel("keeping", &parts_in(store)?, |name| {
             let (bytes, Guard { epoch, position }) = match block_on(store.load(name)) {
                 Err(StoreError::Damaged(_)) if is_dispensable(name) => return Ok(None),
                 loaded => loaded.with_context(|| format!("cannot read {name}"))?,
             };
             let object = Object { name: name.clone(), epoch, position, hash: xxh3_64(&bytes) };
-            block_on(create_exactly(store, &format!("{index}.{name}"), 0, bytes))?;
+            block_on(create_exactly(sparing_store, &format!("{index}.{name}"), 0, bytes))?;
             Ok(Some(object))
         });
-        let objects = objects.inspect_err(|_| _ = discard(store, &index))?;
+        let objects = objects.inspect_err(|_| _ = discard(store, generation..=generation))?;
         Ok(Replaced { generation, objects: objects.into_iter().flatten().collect() })
     }
 
@@ -133,13 +185,14 @@ impl Replaced {
         Ok(block_on(create_exactly(store, &index_of(self.generation), 0, bytes.into()))?)
     }
 
-    pub fn discard(&self, store: &SharedStore) -> Result<()> {
-        discard(store, &index_of(self.generation))
-    }
-
-    fn latest(store: &SharedStore) -> Result<Option<Replaced>> {
-        let names = block_on(store.list(PREFIX)).context("cannot list the metadata pool")?;
-        let Some(name) = names.iter().rfind(|it| it.len() == index_of(0).len()) else { return Ok(None) };
+    /// `present` is the generation of the pool's file system, if that is whole. A restore that got no further than its copy of
+    /// that has replaced nothing, and the file system may have gone on since.
+    fn latest(store: &SharedStore, present: Option<Generation>) -> Result<Option<Replaced>> {
+        let names = indexes(store)?;
+        let Some(name) = names.iter().rfind(|it| present.is_none_or(|present| **it < index_of(present.0)))
+        else {
+            return Ok(None);
+        };
         let (bytes, _) = block_on(store.load(name)).with_context(|| format!("cannot read {name}"))?;
         match bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash) {
             Some(([FORMAT, body @ ..], _)) => Ok(Some(postcard::from_bytes(body)?)),
@@ -169,41 +222,51 @@ impl Replaced {
 /// start until it has been run again.
 ///
 /// It blocks the thread, which must not be one that runs async tasks.
-pub fn undo_restore(dir: &Path) -> Result<()> {
+pub fn undo_restore(dir: &Path, pools: Pools) -> Result<()> {
     let config = ClusterConfig::load(dir)?;
-    let pools = config.pools().with_reserve();
-    let (store, data) = silence::watch_both(&pools, pools.open_to_restore()?, Then::Wait);
-    ensure_stopped(&config, &store)?;
-    let map = block_on(stored_map(&store)).unwrap_or_default();
+    Stopped::in_turn(&config, pools, undo)
+}
+
+fn undo(cluster: &Stopped) -> Result<()> {
+    let &Stopped { ref store, ref data, state, .. } = cluster;
+    cluster.pools.check_data_to_restore()?;
+    cluster.ensure_stopped()?;
+    let map = block_on(stored_map(store)).unwrap_or_default();
     let holders = map.ranks.iter().filter_map(|slot| Some(&slot.holder.as_ref()?.address));
     if let Some(server) = holders.chain(&map.standbys).find(|it| is_listening(it)) {
         bail!("the server at {server} is running: stop every monitor, server and mount first");
     }
-    // A restore that got no further than its copy has replaced nothing, and the file system may have gone on since.
-    let (is_closed, present) = (pools.is_metadata_closed(&store), present_generation(&store)?);
-    let replaced =
-        Replaced::latest(&store)?.filter(|it| is_closed || present > Some(Generation(it.generation)));
-    let replaced = replaced.context(
+    let present = present_generation(store)?.unwrap_or_default();
+    let replaced = Replaced::latest(store, (state == PoolState::Preparing).then_some(present))?.context(
         "there is nothing to go back to: no restore has kept what it replaced, or the snapshot `restored` has been removed",
     )?;
-    in_parallel("checking", &replaced.objects, |object| replaced.read(&store, object).map(drop))?;
+    let lengths =
+        in_parallel("checking", &replaced.objects, |object| Ok(replaced.read(store, object)?.len() as u64))?;
+    ensure_room_to_replace(store, lengths.iter().sum())?;
+    // If this is run again, it must come to the same copy.
+    discard(store, replaced.generation + 1..=Generation::LAST.0)?;
 
-    ensure_stopped(&config, &store)?;
-    let _held = pools.hold_deletions()?;
-    let revoked = block_on(revocations::remember(&data, map.revoked.iter().cloned()))?;
-    pools.close_metadata(&store)?;
+    cluster.ensure_stopped()?;
+    let _held = cluster.pools.hold_deletions()?;
+    let revoked = block_on(revocations::remember(data, map.revoked.iter().cloned()))?;
+    cluster.begin_to_erase()?;
     block_on(store.delete(MAP_OBJECT))?;
-    delete(&store, &parts_in(&store)?)?;
-    // The map comes last, since it tells a restore that the pool has a whole file system.
+    delete(store, &parts_in(store)?)?;
+    // The map comes last, since it tells a restore of an earlier release that the pool has a whole file system.
     let (maps, others): (Vec<_>, Vec<_>) = replaced.objects.iter().partition(|it| it.name == MAP_OBJECT);
     for objects in [others, maps] {
         in_parallel("copying", &objects, |object| {
-            replaced.put_back(&store, object).with_context(|| format!("cannot write {}", object.name))
+            replaced.put_back(store, object).with_context(|| format!("cannot write {}", object.name))
         })?;
     }
-    let last = block_on(claims::take_back_after(&data, Generation(replaced.generation)))?;
-    block_on(raise_map(&store, map.version.max(last.first_version()), revoked))
-        .map_err(anyhow::Error::msg)?;
-    pools.reopen_metadata(&store)?;
-    replaced.discard(&store)
+    let last = block_on(claims::take_back_after(data, Generation(replaced.generation)))?;
+    block_on(raise_map(store, map.version.max(last.first_version()), revoked)).map_err(anyhow::Error::msg)?;
+    cluster.reopen()?;
+    // A failure now must not have this run again, which would undo one more restore.
+    if let Err(error) = discard(store, replaced.generation..=replaced.generation) {
+        eprintln!(
+            "rankfs: the restore is undone, but its copy still takes room until the next restore: {error:#}"
+        );
+    }
+    Ok(())
 }

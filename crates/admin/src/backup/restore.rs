@@ -1,46 +1,42 @@
 //! Putting a backup into a stopped cluster. Every reason to refuse is looked for before anything is changed.
 
-use std::{
-    net::{TcpStream, ToSocketAddrs},
-    path::Path,
-    sync::mpsc,
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeSet, path::Path, sync::mpsc, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rankfs_database::{
-    inspect::{RankImage, erase_ranks, find_a_holder, last_epoch},
+    inspect::{RankImage, erase_ranks, last_epoch},
     leftovers,
 };
-use rankfs_monitor::backup::{restore_map, stored_generation, stored_map};
+use rankfs_monitor::{
+    backup::{restore_map, stored_generation},
+    repair::best_record,
+};
 use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, token::ClusterKey};
+use rankfs_proto::{Level, control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, token::ClusterKey};
 use rankfs_rank::{Ledger, replace_all_deposits};
-use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
+use rankfs_store::{PoolState, Pools, SharedStore, StoreError, create_exactly};
 
 use super::{
     Destination, adoption, claims,
-    contents::{left_out::LeftOut, put_back::put_back},
+    contents::{left_out::LeftOut, put_back::PutBack},
     folder::Folder,
     home, in_parallel,
     index::Index,
     last_generation,
     named::Named,
-    omissions,
+    omissions, orphans,
     replaced::{self, Replaced},
+    stopped::Stopped,
 };
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     frozen::with_threads,
-    repair::silence::{self, Then},
     revocations,
 };
-
-const DIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a restore asks of the files' contents.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +59,25 @@ pub struct Restored {
     pub has_contents: bool,
     /// The trees whose large files may have no contents.
     pub left_out: Vec<Vec<u8>>,
+    /// The blocks and packs of which files need bytes that are lost.
+    pub lost: BTreeSet<String>,
+    pub level: Level,
+}
+
+/// A backup whose tables have all been read, and the cluster that it is for.
+struct Restore<'a> {
+    dir: &'a Path,
+    cluster: &'a Stopped<'a>,
+    folder: Folder,
+    index: Index,
+    left_out: LeftOut,
+    /// Of the tables and ledgers.
+    metadata_bytes: u64,
+    generation: Generation,
+    /// The cluster that the backup is of, if that is another.
+    adopted: Option<String>,
+    contents: Contents,
+    present: Present,
 }
 
 /// Restores the folder's backup of this snapshot, or else its latest.
@@ -73,150 +88,202 @@ pub struct Restored {
 /// It blocks the thread, which must not be one that runs async tasks.
 pub fn restore(
     dir: &Path,
-    path: &Destination,
-    snapshot: Option<&str>,
+    pools: Pools,
+    (path, snapshot): (&Destination, Option<&str>),
     contents: Contents,
     present: Present,
 ) -> Result<Restored> {
     let config = ClusterConfig::load(dir)?;
-    let (mut index, folder) = Folder::open_to_read(path)
-        .and_then(|folder| Ok((folder.backup(snapshot)?, folder)))
-        .and_then(|(index, folder)| {
+    Stopped::in_turn(&config, pools, |cluster| {
+        let opened = Folder::open_to_read(path).and_then(|folder| {
+            let folder = folder.for_giving_up(&cluster.turn);
+            let index = folder.backup(snapshot)?;
             index.contents.as_ref().map_or_else(|| index.ensure_of(&config.id), |_| Ok(()))?;
-            Ok((index, folder))
-        })
-        .with_context(|| format!("cannot restore from {path}"))?;
-    let pools = config.pools().with_reserve();
+            Ok((folder, index))
+        });
+        let (folder, index) = opened.with_context(|| format!("cannot restore from {path}"))?;
+        check(dir, cluster, (folder, index), contents, present)?.run()
+    })
+}
+
+/// Reads all the backup's tables, and looks for each reason to refuse that needs no contents to be read.
+fn check<'a>(
+    dir: &'a Path,
+    cluster: &'a Stopped,
+    (folder, mut index): (Folder, Index),
+    contents: Contents,
+    present: Present,
+) -> Result<Restore<'a>> {
     if index.contents.is_some() {
-        pools.claim_data_if_new()?;
+        cluster.pools.claim_data_if_new()?;
     }
-    let (store, data) = silence::watch_both(&pools, pools.open_to_restore()?, Then::Wait);
-    ensure_stopped(&config, &store)?;
-    let is_adopted = index.cluster != config.id;
-    if is_adopted {
-        adoption::ensure_allowed(&store, &data, &index.cluster, present)?;
+    cluster.pools.check_data_to_restore()?;
+    cluster.ensure_stopped()?;
+    let adopted = (index.cluster != cluster.pools.cluster).then(|| index.cluster.clone());
+    if let Some(other) = &adopted {
+        adoption::ensure_allowed(cluster, other, present)?;
         // Those were of another authority, and this one may give their names again.
-        (index.map.revoked, index.pools) = (Default::default(), pools.places());
+        (index.map.revoked, index.pools) = (Default::default(), cluster.pools.places());
     }
-    let generation = next_generation(&pools, (&store, &data), &index, &folder, last_generation::read(dir)?)?;
+    let generation = next_generation(dir, cluster, &index, &folder)?;
 
     for name in index.ranks.iter().flat_map(RankImage::keys) {
-        if index.objects.get(&name).is_some_and(|&hash| folder.read_object(&name, hash).is_err()) {
+        if let Some(&hash) = index.objects.get(&name)
+            && folder.read_object(&name, hash)?.is_err()
+        {
             index.objects.remove(&name);
         }
     }
     let objects = index.objects.iter().collect_vec();
-    in_parallel("checking", &objects, |(name, hash)| folder.read_object(name, **hash).map(drop))?;
+    let lengths =
+        in_parallel("checking", &objects, |(name, hash)| Ok(folder.need_object(name, **hash)?.len() as u64))?;
     let left_out =
         index.contents.as_ref().map(|it| LeftOut::of(&folder, it)).transpose()?.unwrap_or_default();
-    let verify = |image: &RankImage, look, contents| verify(image, &folder, &left_out, &data, look, contents);
     let first_look = if index.contents.is_some() { Contents::MayBeLost } else { contents };
-    let verified =
-        in_parallel("verifying", &index.ranks, |image| Ok(verify(image, Look::AtTheEnd, first_look)?.image));
-    index.ranks = verified?;
-    if let Some(catalog) = &index.contents {
-        if is_adopted {
-            adoption::begin(&pools, &store, &data, &index.cluster)?;
+    index.ranks = in_parallel("verifying", &index.ranks, |image| {
+        Ok(verify(image, &folder, &left_out, &cluster.data, Look::AtTheEnd, first_look)?.image)
+    })?;
+    let metadata_bytes = lengths.iter().sum();
+    replaced::ensure_room_to_replace(&cluster.store, metadata_bytes)?;
+    Ok(Restore {
+        dir,
+        cluster,
+        folder,
+        index,
+        left_out,
+        metadata_bytes,
+        generation,
+        adopted,
+        contents,
+        present,
+    })
+}
+
+impl Restore<'_> {
+    fn run(mut self) -> Result<Restored> {
+        let (cluster @ Stopped { pools, turn, store, data, .. }, folder) = (self.cluster, &self.folder);
+        let (state, generation) = (cluster.state, self.generation);
+        let has_a_file_system = replaced::has_a_file_system(store, state)?;
+        if let Some(other) = &self.adopted {
+            adoption::begin(cluster, other)?;
         }
-        let lost = with_threads(|| put_back(&folder, &index.ranks, (catalog, &left_out), &data))?;
-        if contents == Contents::MustBeWhole && (!lost.is_empty() || catalog.lost > 0) {
-            bail!(
-                "the backup needs {}, which neither it nor the data pool has whole. Nothing was erased. Use another \
-                 backup, or --accept-lost-contents",
-                lost.first().map_or("contents that had been lost before it was made", String::as_str)
+        let mut lost = self.put_back_contents(has_a_file_system)?;
+        let keeps = self.present == Present::Keep && has_a_file_system;
+        let kept = keeps.then(|| Replaced::copy(cluster)).transpose().context(
+            "nothing was erased, since the present file system cannot be kept. Give --yes to lose every change since the backup",
+        )?;
+        replaced::ensure_room_to_replace(store, self.metadata_bytes)?;
+        cluster.ensure_stopped()?;
+        let _held = pools.hold_deletions()?;
+        // The map is about to go, so the data pool is told what it knows.
+        let (level, revoked) = self.level_and_revocations();
+        self.index.map.level = level;
+        let revoked = revoked.into_iter().chain(self.index.map.revoked.clone());
+        self.index.map.revoked = block_on(revocations::remember(data, revoked))?;
+        block_on(claims::make(data, generation, pools.places()))?;
+
+        let epoch = generation.first_epoch();
+        turn.own_epoch(epoch);
+        // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
+        let sealed = in_parallel("sealing", &self.index.ranks, |image| {
+            // No file needs what only hidden rows point to, but a repacking reads it.
+            block_on(find_lost(data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
+            verify(image, folder, &self.left_out, data, Look::Sealing(epoch), self.contents)
+        })?;
+        let (mut named, mut omitted) = (Named::default(), Named::default());
+        for rank in sealed {
+            (named, omitted) = (named.join(rank.named), omitted.join(rank.omitted));
+            lost.extend(rank.lost);
+        }
+        omissions::store(data, generation, &omitted)?;
+        let left_over = block_on(data.list_where(Box::new(move |it| named.is_left_over(it))));
+        let left_over = left_over.context("cannot list the data pool")?;
+        // Sealing may have taken hours, in which a daemon that was frozen may have woken.
+        cluster.ensure_stopped()?;
+        kept.iter().try_for_each(|kept| kept.finish(store))?;
+        cluster.begin_to_erase()?;
+        if !block_on(claims::confirm(data, generation))? {
+            block_on(turn.leave_pool(state))?;
+            bail!("a server has been at work meanwhile, so nothing was erased: stop it, and restore again");
+        }
+
+        if self.present == Present::Erase {
+            replaced::discard_all(store)?;
+        }
+        let can_be_undone = keeps || (state == PoolState::Erasing && replaced::can_be_undone(store)?);
+        self.replace_metadata(&left_over)?;
+        // A folder that cannot be written must not keep a site from its files.
+        if let Err(error) = last_generation::write(self.dir, generation) {
+            eprintln!(
+                "rankfs: if the pools are lost again, restore the latest backup, or into a new cluster: {error:#}"
             );
         }
+        cluster.reopen()?;
+        let Index { snapshot, ranks, contents, .. } = self.index;
+        let has_contents = contents.is_some();
+        let left_out = contents.and_then(|it| it.left_out).map(|(trees, _)| trees).unwrap_or_default();
+        Ok(Restored { snapshot, ranks: ranks.len(), can_be_undone, has_contents, left_out, lost, level })
     }
-    let keeps = present == Present::Keep && replaced::has_a_file_system(&pools, &store)?;
-    let kept = keeps.then(|| Replaced::copy(&store)).transpose().context(
-        "nothing was erased, since the present file system cannot be kept. Give --yes to lose every change since the backup",
-    )?;
-    let unused = Unused(kept.as_ref(), &store);
-    // Verifying and copying may have taken hours.
-    ensure_stopped(&config, &store)?;
-    let _held = pools.hold_deletions()?;
-    // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
-    let present_map = block_on(stored_map(&store)).ok();
-    // A restore neither finishes an upgrade nor undoes one, unless this program cannot read the present map.
-    index.map.level =
-        present_map.as_ref().map_or(rankfs_proto::Level::NEWEST, |map| map.level.max(index.map.level));
-    let revoked = present_map.into_iter().flat_map(|map| map.revoked.clone());
-    index.map.revoked = block_on(revocations::remember(&data, revoked.chain(index.map.revoked.clone())))?;
-    block_on(claims::make(&data, generation, pools.places()))?;
 
-    let epoch = generation.first_epoch();
-    // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
-    let sealed = in_parallel("sealing", &index.ranks, |image| {
-        // No file needs what only hidden rows point to, but a repacking reads it.
-        block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
-        verify(image, Look::Sealing(epoch), contents)
-    })?;
-    let (named, omitted) = sealed.into_iter().fold(Default::default(), |(named, omitted), rank| {
-        (Named::join(named, rank.named), Named::join(omitted, rank.omitted))
-    });
-    omissions::store(&data, generation, &omitted)?;
-    let left_over = block_on(data.list_where(Box::new(move |it| named.is_left_over(it))));
-    let left_over = left_over.context("cannot list the data pool")?;
-    // So may sealing, and until now the cluster could be started.
-    ensure_stopped(&config, &store)?;
-    kept.iter().try_for_each(|kept| kept.finish(&store))?;
-    block_on(claims::confirm(&data, generation))?;
-    std::mem::forget(unused);
-    if present == Present::Erase {
-        replaced::discard_all(&store)?;
+    fn put_back_contents(&self, has_a_file_system: bool) -> Result<BTreeSet<String>> {
+        let (Restore { folder, index, left_out, .. }, store) = (self, &self.cluster.store);
+        let Some(catalog) = &index.contents else { return Ok(BTreeSet::new()) };
+        // If this goes no further, or is undone, the present file system must free what it has no use for.
+        let has_noted_blocks = Mutex::new(false);
+        let before_writing = &|pack: Option<(&RankImage, &str)>| match pack {
+            _ if !has_a_file_system => Ok(()),
+            Some((image, pack)) => Ok(block_on(image.mark_pack(store, pack))?),
+            None => match &mut *has_noted_blocks.lock() {
+                true => Ok(()),
+                noted => orphans::suspect(store).map(|()| *noted = true),
+            },
+        };
+        let data = &self.cluster.sparing_data;
+        let put_back = PutBack { folder, ranks: &index.ranks, catalog, left_out, data, before_writing };
+        let lost = with_threads(|| put_back.run())?;
+        if let Some(first) = lost.first() {
+            folder.ensure_it_still_has(&index.snapshot.name)?;
+            ensure!(
+                self.contents == Contents::MayBeLost,
+                "the backup needs {first}, which neither it nor the data pool has whole. Nothing was erased. Use another \
+                 backup, or --accept-lost-contents"
+            );
+        }
+        Ok(lost)
     }
-    pools.close_metadata(&store)?;
-    block_on(store.delete(MAP_OBJECT))?;
-    block_on(erase_ranks(&store))?;
-    block_on(replace_all_deposits(&store, epoch))?;
-    in_parallel("copying", &objects, |(name, hash)| {
-        let bytes = folder.read_object(name, **hash)?;
-        block_on(create_exactly(&store, name, epoch, bytes)).with_context(|| format!("cannot write {name}"))
-    })?;
-    let ranks = index.ranks.len();
-    index.ranks.into_iter().try_for_each(|image| block_on(image.install(store.clone(), generation)))?;
-    block_on(leftovers::store(store.clone(), generation, &left_over))?;
-    block_on(restore_map(&store, index.map, generation, ClusterKey(rand::random())))
-        .map_err(anyhow::Error::msg)?;
-    ensure!(
-        block_on(data.guard(&claims::object(generation.0 + 1))).is_err(),
-        "another restore has begun meanwhile: let it end, and run one of them again"
-    );
-    // A folder that cannot be written must not keep a site from its files.
-    if let Err(error) = last_generation::write(dir, generation) {
-        eprintln!(
-            "rankfs: if the pools are lost again, restore the latest backup, or into a new cluster: {error:#}"
-        );
-    }
-    pools.reopen_metadata(&store)?;
-    let has_contents = index.contents.is_some();
-    let left_out = index.contents.and_then(|it| it.left_out).map(|(trees, _)| trees).unwrap_or_default();
-    Ok(Restored { snapshot: index.snapshot, ranks, can_be_undone: keeps, has_contents, left_out })
-}
 
-/// Discards the copy of a restore that fails before it has erased anything.
-struct Unused<'a>(Option<&'a Replaced>, &'a SharedStore);
-
-impl Drop for Unused<'_> {
-    fn drop(&mut self) {
-        self.0.inspect(|kept| _ = kept.discard(self.1));
+    /// A restore neither finishes an upgrade nor undoes one, wherever any copy of the map or the backup says how that stands.
+    fn level_and_revocations(&self) -> (Level, BTreeSet<String>) {
+        let backed_up = self.index.map.level;
+        match block_on(best_record(&self.cluster.store)) {
+            Ok(Some(present)) => (present.map.level.max(backed_up), present.map.revoked.clone()),
+            Ok(None) if self.adopted.is_none() && backed_up >= Level::NEWEST.previous() => {
+                (backed_up, [].into())
+            }
+            // The error is for the map of a later release. One from the store has ended the turn.
+            Ok(None) | Err(_) => (Level::NEWEST, [].into()),
+        }
     }
-}
 
-pub fn is_listening(address: &str) -> bool {
-    let mut addresses = address.to_socket_addrs().into_iter().flatten();
-    addresses.any(|address| TcpStream::connect_timeout(&address, DIAL_PATIENCE).is_ok())
-}
-
-/// A holder goes on without monitors, and would go on freeing blocks.
-pub(crate) fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
-    if let Some(monitor) = config.monitors.iter().find(|it| is_listening(it)) {
-        bail!("the monitor at {monitor} is running: stop every monitor, server and mount first");
+    fn replace_metadata(&self, left_over: &[String]) -> Result<()> {
+        let (store, generation, epoch) =
+            (&self.cluster.store, self.generation, self.generation.first_epoch());
+        block_on(store.delete(MAP_OBJECT))?;
+        block_on(erase_ranks(store))?;
+        block_on(replace_all_deposits(store, epoch))?;
+        in_parallel("copying", &self.index.objects.iter().collect_vec(), |(name, hash)| {
+            let bytes = self.folder.need_object(name, **hash)?;
+            block_on(create_exactly(store, name, epoch, bytes))
+                .with_context(|| format!("cannot write {name}"))
+        })?;
+        self.index
+            .ranks
+            .iter()
+            .try_for_each(|image| block_on(image.clone().install(store.clone(), generation)))?;
+        block_on(leftovers::store(store.clone(), generation, left_over))?;
+        block_on(restore_map(store, self.index.map.clone(), generation, ClusterKey(rand::random())))
+            .map_err(anyhow::Error::msg)
     }
-    if let Some(segment) = block_on(find_a_holder(store))? {
-        bail!("a server is running, and writes to {segment}: stop every monitor, server and mount first");
-    }
-    Ok(())
 }
 
 /// One rank of a backup, once all its rows have been read.
@@ -225,6 +292,8 @@ struct Verified {
     named: Named,
     /// The blocks that it has looked for in vain, of files that were left out.
     omitted: Named,
+    /// The other objects that it has looked for in vain.
+    lost: BTreeSet<String>,
 }
 
 /// Reads all of one rank's rows from the folder, while another thread looks for the contents that they name.
@@ -236,7 +305,7 @@ fn verify(
     look: Look,
     contents: Contents,
 ) -> Result<Verified> {
-    let (mut named, mut omitted) = (Named::default(), Named::default());
+    let (mut named, mut omitted, mut accepted) = (Named::default(), Named::default(), BTreeSet::new());
     named.packs.extend(image.packs().map(|(pack, _)| pack));
     let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
     let (read, lost) = thread::scope(|scope| {
@@ -244,10 +313,10 @@ fn verify(
             let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
             let lost = batches.into_iter().map(|batch| block_on(find_lost(data, look, batch)));
             let stops = |&(is_promised, ..): &(bool, _, _)| is_promised && contents == Contents::MustBeWhole;
-            let lost = lost.flatten_ok().inspect(|lost| {
-                if let Ok((false, Needed { block: Some((block, _)), .. }, _)) = lost {
-                    omitted.add(block.name.id);
-                }
+            let lost = lost.flatten_ok().inspect(|lost| match lost {
+                Ok((false, Needed { block: Some((block, _)), .. }, _)) => omitted.add(block.name.id),
+                Ok((_, Needed { object, .. }, _)) => _ = accepted.insert(object.clone()),
+                Err(_) => {}
             });
             lost.into_iter().find(|lost| lost.as_ref().map_or(true, stops)).transpose()
         });
@@ -270,6 +339,7 @@ fn verify(
         });
         (read, lost.join().expect("it does not panic"))
     });
+    folder.ensure_answered()?;
     let image = read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;
     if let Some((_, Needed { object, .. }, _)) = lost? {
         bail!(
@@ -277,18 +347,13 @@ fn verify(
              Nothing was erased. Use another backup, or --accept-lost-contents"
         );
     }
-    Ok(Verified { image, named, omitted })
+    Ok(Verified { image, named, omitted, lost: accepted })
 }
 
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
 /// contents that the other needs.
-fn next_generation(
-    pools: &Pools,
-    (store, data): (&SharedStore, &SharedStore),
-    index: &Index,
-    folder: &Folder,
-    noted: Option<Generation>,
-) -> Result<Generation> {
+fn next_generation(dir: &Path, cluster: &Stopped, index: &Index, folder: &Folder) -> Result<Generation> {
+    let (Stopped { pools, store, data, .. }, noted) = (cluster, last_generation::read(dir)?);
     let (mut owner, mut claimed) = (index.pools.clone(), Generation(0));
     for number in 1..=Generation::LAST.0 {
         match block_on(data.read(&claims::object(number), 0, usize::MAX)) {
@@ -317,9 +382,8 @@ fn next_generation(
     let served = block_on(last_epoch(store))?.map(Generation::of);
     // A new data pool has no claims, and the folder's next backup must come after all that it has. One from after an undoing
     // has an earlier generation's epochs, and only its map's version shows the generation that was undone.
-    let versions =
-        folder.indexes()?.into_iter().filter_map(|it| Some(folder.read_index(it).ok()?.index.map.version));
-    let reached = versions.max().unwrap_or_default();
+    let backups: Vec<_> = folder.indexes()?.into_iter().map(|it| folder.read_index(it)).try_collect()?;
+    let reached = backups.into_iter().flatten().map(|it| it.index.map.version).max().unwrap_or_default();
     let backed_up = (0..=Generation::LAST.0).map(Generation).take_while(|it| it.first_version() <= reached);
     let last = [present, served, noted].into_iter().flatten().chain(backed_up).fold(claimed, Generation::max);
     let last = last.max(index.map.generation().unwrap_or_default());

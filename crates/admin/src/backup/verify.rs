@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rankfs_blocks::{is_sound, stored_bytes};
-use rankfs_proto::block::Block;
+use rankfs_namespace::{audit::blocks_named, rows::Table};
+use rankfs_proto::{BlockId, Ino, block::Block};
 use rayon::prelude::*;
 
 use super::{
@@ -17,16 +18,17 @@ use super::{
     contents::{
         block_file,
         left_out::LeftOut,
+        needed::{bytes_needed, each_needed},
         pack_file,
-        put_back::{bytes_needed, each_needed},
     },
     copy_out::verified,
     folder::Folder,
     index::Index,
+    medium::Lack,
     meter::Meter,
     named::Named,
 };
-use crate::frozen::{Frozen, with_threads};
+use crate::frozen::{Frozen, own_tables, rows_of, whole, with_threads};
 
 pub struct Verified {
     /// Each backup's name, and what is wrong with it, in words.
@@ -36,7 +38,7 @@ pub struct Verified {
 }
 
 /// Whatever several backups share is read once.
-struct Verifier<'a> {
+pub struct Verifier<'a> {
     folder: &'a Folder,
     meter: Meter,
     /// Files with their hashes, and what is wrong with each.
@@ -48,25 +50,30 @@ struct Verifier<'a> {
 /// The backup of this snapshot, or else all. It leaves a note of any damage, by which the next backup mends what it needs.
 pub fn verify(path: &Destination, snapshot: Option<&str>) -> Result<Verified> {
     let opened = Folder::open_to_read(path).and_then(|folder| {
-        let read = |file: String| (file.clone(), folder.read_index(file).map(|backup| backup.index));
+        let read = |file: String| anyhow::Ok((file.clone(), folder.read_index(file)?.map(|it| it.index)));
         let indexes = match snapshot {
             Some(name) => vec![(name.to_owned(), Ok(folder.backup(snapshot)?))],
-            None => folder.indexes()?.into_iter().map(read).collect_vec(),
+            None => folder.indexes()?.into_iter().map(read).try_collect()?,
         };
         ensure!(!indexes.is_empty(), "it has no finished backup");
         Ok((folder, indexes))
     });
     let (folder, indexes) = opened.with_context(|| format!("cannot verify {path}"))?;
-    let meter = Meter::new("reading", None);
-    let verifier = Verifier { folder: &folder, meter, files: Mutex::default(), blocks: Mutex::default() };
+    let verifier = Verifier::new(&folder);
     let without_contents =
         indexes.iter().flat_map(|(_, index)| index).filter(|it| it.contents.is_none()).count();
     let judge = |(file, index): (String, Result<Index>)| {
-        let name = index.as_ref().map_or(file, |index| index.snapshot.name.clone());
-        let found = index.and_then(|index| with_threads(|| verifier.problems_of(&index)));
-        (name, found.unwrap_or_else(|error| vec![format!("{error:#}")]))
+        let index = match index {
+            Ok(index) => index,
+            Err(unusable) => return Ok((file, vec![format!("{unusable:#}")])),
+        };
+        let problems = verifier.judge(|| verifier.problems_of(&index))?;
+        if !problems.is_empty() {
+            folder.ensure_it_still_has(&index.snapshot.name)?;
+        }
+        anyhow::Ok((index.snapshot.name, problems))
     };
-    let backups = indexes.into_iter().map(judge).collect_vec();
+    let backups: Vec<_> = indexes.into_iter().map(judge).try_collect()?;
     if backups.iter().any(|(_, problems)| !problems.is_empty())
         && let Err(error) = folder.note_damage()
     {
@@ -76,8 +83,85 @@ pub fn verify(path: &Destination, snapshot: Option<&str>) -> Result<Verified> {
 }
 
 impl Verifier<'_> {
+    pub fn new(folder: &Folder) -> Verifier<'_> {
+        Verifier {
+            folder,
+            meter: Meter::new("reading", None),
+            files: Mutex::default(),
+            blocks: Mutex::default(),
+        }
+    }
+
+    /// What is wrong with the files that `stays` needs and `goes` does not. If that is nothing, then `stays` is whole wherever
+    /// `goes` is. Its time follows the changes between the two.
+    pub fn problems_beyond(&self, stays: &Index, goes: &Index) -> Result<Vec<String>> {
+        self.judge(|| {
+            let objects = stays.objects.iter().filter(|(name, hash)| goes.objects.get(*name) != Some(hash));
+            let mut problems = self.read_files(objects.map(|(name, &hash)| (name.clone(), hash)))?;
+            let Some(catalog) = stays.contents.as_ref().filter(|_| problems.is_empty()) else {
+                return Ok(problems);
+            };
+            let has = |pack: &String, hash| {
+                goes.contents.as_ref().is_some_and(|it| it.packs.get(pack) == Some(hash))
+            };
+            let packs = catalog.packs.iter().filter(|(pack, hash)| !has(pack, hash));
+            problems.extend(self.read_files(packs.map(|(pack, &hash)| (pack_file(pack, hash), hash)))?);
+
+            // A backup whose own tables are damaged vouches for nothing.
+            let shared = goes.contents.as_ref().and_then(|its| {
+                let left_out = LeftOut::of(self.folder, its).ok()?;
+                let mut named = Named::default();
+                self.blocks_only_in(goes, Some(stays), |_, block| named.add(block)).ok()?;
+                Some((left_out, named))
+            });
+            let (goes, (was_left_out, old)) = (shared.as_ref().map(|_| goes), shared.unwrap_or_default());
+            let (mut new, mut files) = (Named::default(), BTreeSet::new());
+            self.blocks_only_in(stays, goes, |file, block| {
+                if !old.has(block) {
+                    new.add(block);
+                    files.insert(file);
+                }
+            })?;
+            let (rows, left_out) =
+                (Frozen::open(&stays.ranks, &self.folder.as_store())?, LeftOut::of(self.folder, catalog)?);
+            let read = |block: &Block, used: &[Range<u32>]| self.read_block(catalog.lineage, block, used);
+            problems.extend(each_needed(&rows, files.into_iter().map(rows_of), &left_out, |block, used| {
+                if new.has(block.name.id) { read(block, used) } else { Ok(None) }
+            })?);
+            problems.extend(each_needed(&rows, was_left_out.rows_taken_in_by(&left_out), &left_out, read)?);
+            Ok(problems)
+        })
+    }
+
+    /// Visits the blocks that are named in the tables which `index` has and `other` lacks, each with its file.
+    fn blocks_only_in(
+        &self,
+        index: &Index,
+        other: Option<&Index>,
+        visit: impl FnMut(Ino, BlockId) + Send,
+    ) -> Result<()> {
+        let tables = own_tables(&index.ranks, other.map_or(&[], |it| &it.ranks));
+        let visit = Mutex::new(visit);
+        Frozen::open(&tables, &self.folder.as_store())?.map([whole(Table::Inodes)], |rows| {
+            rows.visit(|_, key, value| {
+                if let Some((file, blocks)) = blocks_named(key, value) {
+                    blocks.keys().for_each(|block| visit.lock()(file, block.name.id));
+                }
+            });
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Any failure is damage, provided that the folder has answered every read.
+    fn judge(&self, read: impl FnOnce() -> Result<Vec<String>> + Send) -> Result<Vec<String>> {
+        let found = with_threads(|| Ok(read()))?;
+        self.folder.ensure_answered()?;
+        Ok(found.unwrap_or_else(|error| vec![format!("{error:#}")]))
+    }
+
     fn problems_of(&self, index: &Index) -> Result<Vec<String>> {
-        let mut problems = self.read_files(index.objects.iter().map(|(name, &hash)| (name.clone(), hash)));
+        let mut problems = self.read_files(index.objects.iter().map(|(name, &hash)| (name.clone(), hash)))?;
         if !problems.is_empty() {
             return Ok(problems);
         }
@@ -94,47 +178,53 @@ impl Verifier<'_> {
         let packs = packs
             .iter()
             .filter_map(|pack| catalog.packs.get(pack).map(|&hash| (pack_file(pack, hash), hash)));
-        problems.extend(self.read_files(packs));
+        problems.extend(self.read_files(packs)?);
         let (rows, left_out) =
             (Frozen::open(&ranks, &self.folder.as_store())?, LeftOut::of(self.folder, catalog)?);
         self.meter.expect(bytes_needed(&rows, &left_out)?);
-        problems.extend(each_needed(&rows, &left_out, |block, used| {
-            Ok(self.read_block(catalog.lineage, block, used))
+        problems.extend(each_needed(&rows, [whole(Table::Inodes)], &left_out, |block, used| {
+            self.read_block(catalog.lineage, block, used)
         })?);
         Ok(problems)
     }
 
-    fn read_files(&self, files: impl Iterator<Item = (String, u64)>) -> Vec<String> {
+    fn read_files(&self, files: impl Iterator<Item = (String, u64)>) -> Result<Vec<String>> {
         let problem = |file: (String, u64)| {
             if let Some(known) = self.files.lock().get(&file) {
-                return known.clone();
+                return Ok(known.clone());
             }
-            let read = self.folder.read_object(&file.0, file.1).map(|bytes| bytes.len() as u64);
+            let read = self.folder.read_object(&file.0, file.1)?.map(|bytes| bytes.len() as u64);
             let problem =
                 read.inspect(|&length| self.meter.expect(length)).map(|it| self.meter.advance(it, true));
-            let problem = problem.err().map(|error| format!("{error:#}"));
+            let problem = problem.err().map(|lack| lack.to_string());
             self.files.lock().insert(file, problem.clone());
-            problem
+            Ok(problem)
         };
-        files.collect_vec().into_par_iter().with_max_len(1).filter_map(problem).collect()
+        files
+            .collect_vec()
+            .into_par_iter()
+            .with_max_len(1)
+            .map(problem)
+            .filter_map(Result::transpose)
+            .collect()
     }
 
-    fn read_block(&self, lineage: u64, block: &Block, used: &[Range<u32>]) -> Option<String> {
+    fn read_block(&self, lineage: u64, block: &Block, used: &[Range<u32>]) -> Result<Option<String>> {
         let is_known = self.blocks.lock().entry(lineage).or_default().has(block.name.id);
         self.meter.advance(stored_bytes(block.size), !is_known);
         if is_known {
-            return None;
+            return Ok(None);
         }
         let (file, all) = (block_file(block), 0..block.size);
-        match self.folder.read(&file) {
+        Ok(match self.folder.read(&file)? {
             Ok(bytes) if is_sound(block, &[all], &bytes) => {
                 self.blocks.lock().entry(lineage).or_default().add(block.name.id);
                 None
             }
             // A repair has made holes of the rest.
             Ok(bytes) if is_sound(block, used, &bytes) => None,
-            Ok(_) => Some(format!("{} is damaged", self.folder.shown(&file))),
-            Err(error) => Some(format!("{error:#}")),
-        }
+            Ok(_) => Some(Lack::Damaged(self.folder.shown(&file)).to_string()),
+            Err(lack) => Some(lack.to_string()),
+        })
     }
 }

@@ -17,7 +17,7 @@ use rankfs_store::{SharedStore, StoreError, remains, replace_secret};
 
 use super::Report;
 
-/// These begin the names of what is unfinished. The bytes of an object that is deleted in order to be stored anew:
+/// These begin the names of what is unfinished. The bytes of an object that an earlier release has deleted in order to be stored anew:
 const REPLACEMENT: &str = "replacement.";
 /// A report of losses that count if the held ranks have been released:
 const UNDECIDED: &str = "undecided.";
@@ -48,11 +48,7 @@ impl Aside {
         write(&self.own, "report.json", &serde_json::to_vec_pretty(report)?)
     }
 
-    pub fn keep_replacement(&self, object: &str, bytes: &[u8]) -> Result<()> {
-        write(&self.unfinished, &format!("{REPLACEMENT}{object}"), bytes)
-    }
-
-    /// Has each of those stored, and then forgets it.
+    /// Has each replacement stored, and then forgets it.
     pub fn finish_replacements(&self, store: impl Fn(&str, Bytes) -> Result<()>) -> Result<()> {
         self.list(REPLACEMENT)?.into_iter().try_for_each(|(object, path)| {
             store(&object, fs::read(&path)?.into())?;

@@ -13,7 +13,10 @@ use rankfs_proto::{BlockId, block::Block};
 use rankfs_store::SharedStore;
 
 use super::unindexed::Unindexed;
-use crate::contents::{ALL, LOOKS_AT_ONCE, Look, Lost, Needed, find_lost};
+use crate::{
+    backup::{Mender, by_soundness},
+    contents::{ALL, LOOKS_AT_ONCE, Look, Lost, Needed, find_lost},
+};
 
 #[derive(Clone, Copy)]
 pub enum Scope<'a> {
@@ -52,6 +55,7 @@ pub struct Verifier<'a> {
     packs: Packs,
     scope: Scope<'a>,
     unindexed: Option<&'a Unindexed>,
+    mender: Option<&'a Mender>,
     leftovers: Leftovers,
     blocks: Vec<((Key, Block), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
@@ -67,6 +71,7 @@ impl<'a> Verifier<'a> {
             packs,
             scope,
             unindexed: None,
+            mender: None,
             leftovers: Leftovers::default(),
             blocks: Vec::new(),
             tails: Vec::new(),
@@ -74,9 +79,9 @@ impl<'a> Verifier<'a> {
         }
     }
 
-    /// Such blocks are then noted there, and are no flaws.
-    pub fn saving(self, unindexed: Option<&'a Unindexed>) -> Verifier<'a> {
-        Verifier { unindexed, ..self }
+    /// What either of these can mend is then noted there, and is no flaw.
+    pub fn saving(self, unindexed: Option<&'a Unindexed>, mender: Option<&'a Mender>) -> Verifier<'a> {
+        Verifier { unindexed, mender, ..self }
     }
 
     pub fn see(&mut self, raw: &[u8], value: &[u8], tail: Option<PackPointer>) {
@@ -112,11 +117,19 @@ impl<'a> Verifier<'a> {
 
     fn look(&mut self) -> Result<Vec<Flaw>> {
         let mut found = Vec::new();
-        for ((chunk, block), it, lost) in block_on(find_lost(self.data, self.look, self.blocks.drain(..)))? {
+        for ((chunk, block), it, mut lost) in
+            block_on(find_lost(self.data, self.look, self.blocks.drain(..)))?
+        {
             if let (Some(unindexed), Some(file)) = (self.unindexed, chunk.bulk_owner())
                 && lost.contains(&ALL)
                 && unindexed.note(self.data, block, file)?
             {
+                continue;
+            }
+            if let Some(mender) = self.mender.filter(|_| it.uses_any_of(&lost)) {
+                lost = mender.plan_block(self.data, &block)?.unwrap_or(lost);
+            }
+            if lost.is_empty() {
                 continue;
             }
             found.push(Flaw {
@@ -127,12 +140,18 @@ impl<'a> Verifier<'a> {
                 block: Some(block),
             });
         }
-        let packs = &self.packs;
-        block_on(packs.read_tails(std::mem::take(&mut self.tails), |key, pointer, tail| {
-            let Some(chunk) = Key::decode(key).filter(|_| tail.is_none()) else { return };
-            let (object, lost) = (packs.name(pointer), Vec::from_iter(Some(pointer.offset..pointer.end())));
-            found.push(Flaw { object, lost, chunk, block: None, is_needed: true })
-        }))?;
+        let (_, damaged) = by_soundness(&self.packs, std::mem::take(&mut self.tails))?;
+        for of_a_pack in damaged.chunk_by(|(a, _), (b, _)| a.pack == b.pack).map(<[_]>::to_vec) {
+            let lost = match self.mender {
+                Some(mender) => mender.plan_entries(&self.packs, of_a_pack)?,
+                None => of_a_pack,
+            };
+            for (pointer, chunk) in lost.into_iter().filter_map(|(at, key)| Some((at, Key::decode(&key)?))) {
+                let (object, lost) =
+                    (self.packs.name(pointer), Vec::from_iter(Some(pointer.offset..pointer.end())));
+                found.push(Flaw { object, lost, chunk, block: None, is_needed: true })
+            }
+        }
         Ok(found)
     }
 }

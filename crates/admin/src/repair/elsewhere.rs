@@ -15,7 +15,11 @@ use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposi
 use rankfs_store::{StoreError, remains};
 
 use super::{Damaged, Repair, Report, past, plan::Plan, unindexed};
-use crate::{contents::Flaws, revocations};
+use crate::{
+    backup::{Mend, Mender},
+    contents::Flaws,
+    revocations,
+};
 
 #[derive(Default)]
 pub struct Elsewhere {
@@ -31,18 +35,13 @@ pub struct Elsewhere {
     new_flaws: Flaws,
     unopenable: BTreeSet<String>,
     unindexed: BTreeMap<String, (Block, Ino)>,
-    /// The lost blocks and packs that a backup has whole.
-    backed_up: BTreeMap<String, Option<Block>>,
+    /// The lost blocks and packs to which a backup can add something.
+    backed_up: BTreeMap<String, Mend>,
 }
 
 impl Elsewhere {
-    pub fn examine(
-        repair: &Repair,
-        plan: &Plan,
-        seen: Flaws,
-        backed_up: BTreeMap<String, Option<Block>>,
-    ) -> Result<Elsewhere> {
-        let mut found = Elsewhere { backed_up, ..Elsewhere::default() };
+    pub fn examine(repair: &Repair, plan: &Plan, seen: Flaws, mender: Option<&Mender>) -> Result<Elsewhere> {
+        let mut found = Elsewhere::default();
         found.has_bad_map = found.note(MAP_OBJECT, block_on(find_damage(&repair.store)), Remedy::Rebuild);
         let problem = block_on(revocations::find_damage(&repair.data))?;
         found.has_bad_revocations = found.note(revocations::OBJECT, problem, Remedy::Rebuild);
@@ -56,7 +55,8 @@ impl Elsewhere {
                 found.report.gaps.push(gap);
             }
         }
-        found.examine_snapshots(repair, plan, seen)?;
+        found.examine_snapshots(repair, plan, seen, mender)?;
+        found.backed_up = repair.backups.contents.take_planned();
         let put_back = found.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack));
         found.report.damaged.extend(put_back);
         // All has been read by now.
@@ -75,7 +75,13 @@ impl Elsewhere {
         Ok(found)
     }
 
-    fn examine_snapshots(&mut self, repair: &Repair, plan: &Plan, seen: Flaws) -> Result<()> {
+    fn examine_snapshots(
+        &mut self,
+        repair: &Repair,
+        plan: &Plan,
+        seen: Flaws,
+        mender: Option<&Mender>,
+    ) -> Result<()> {
         let (map, catalog) = (&*plan.record.map, &plan.ledgers[&0]);
         let needing =
             |rank| catalog.snapshots().map(|it| it.id).filter(move |&id| catalog.may_have_a_part(id, rank));
@@ -97,23 +103,10 @@ impl Elsewhere {
             map,
             look: repair.look,
             unindexed: Some(&repair.unindexed),
+            mender,
         };
         let ranks = (0..).take(map.ranks.len()).collect_vec();
-        let mut found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
-        for object in found.needed_by.keys().filter(|object| !plan.lost_contents.contains(*object)) {
-            let block = found.blocks.get(object).copied();
-            // A backup checks only the parts of a pack that it needs itself, so it may have copied this very damage.
-            let is_other = |copy: bytes::Bytes| {
-                !block_on(repair.data.load(object)).is_ok_and(|(present, _)| present == copy)
-            };
-            if !self.backed_up.contains_key(object)
-                && repair.copy_of_contents(object, &block).is_some_and(is_other)
-            {
-                self.backed_up.insert(object.clone(), block);
-            }
-        }
-        found.new_flaws.retain(|object, _| !self.backed_up.contains_key(object));
-        found.needed_by.retain(|object, _| !self.backed_up.contains_key(object));
+        let found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
         self.new_flaws = found.new_flaws;
         for (object, ids) in found.needed_by {
             self.report.damaged.push(Damaged::contents(&object, Remedy::GiveUp));
@@ -133,7 +126,7 @@ impl Elsewhere {
     pub fn concerns(&self, rank: RankId) -> bool {
         self.heirs.contains(&rank)
             || !self.unopenable.is_empty()
-            || self.backed_up.values().any(Option::is_none)
+            || self.backed_up.values().any(|mend| matches!(mend, Mend::Pack(_)))
     }
 
     pub fn mend(&self, repair: &Repair) -> Result<()> {
@@ -145,25 +138,24 @@ impl Elsewhere {
             match block_on(remains(&**repair.pool_of(object), object)) {
                 // Its rank has freed it meanwhile.
                 Err(StoreError::Missing) => {}
-                bytes => repair.replace(object, &bytes.with_context(|| format!("cannot read {object}"))?)?,
+                bytes => repair.replace(object, bytes.with_context(|| format!("cannot read {object}"))?)?,
             }
         }
         for (object, (block, file)) in &self.unindexed {
             // Its file may have let go of it meanwhile.
             if let Some(bytes) = unindexed::made_anew(data, block, *file)? {
-                repair.replace(object, &bytes)?;
+                repair.replace(object, bytes)?;
             }
         }
-        for (object, block) in &self.backed_up {
-            let copy = repair.copy_of_contents(object, block);
-            repair.replace(object, &copy.with_context(|| format!("the backup has lost {object}"))?)?;
+        let epoch = repair.first_epoch()?;
+        for (object, mend) in &self.backed_up {
+            repair.backups.contents.carry_out(&repair.sparing_data, object, mend, epoch)?;
         }
         if self.has_bad_map {
             block_on(map::put_back(store, &record))?;
         }
         if self.has_bad_revocations {
-            block_on(data.delete(revocations::OBJECT))?;
-            block_on(revocations::remember(data, record.map.revoked.iter().cloned()))?;
+            block_on(revocations::make_anew(data, &record.map.revoked))?;
         }
         for &rank in &self.bad_deposits {
             block_on(replace_deposits(store, rank, record.map.ranks[usize::from(rank)].epoch))?;

@@ -28,15 +28,15 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_database::{
+    Failure,
     inspect::Inspector,
     salvage::{Harm, Hold, Remedy, Salvage, Sources, finish_interrupted, has_a_holder, is_held},
 };
 use rankfs_monitor::{backup::Record, repair as map};
 use rankfs_namespace::mend::Changes;
-use rankfs_net::ClusterConfig;
 use rankfs_proto::{Epoch, RankId, Timestamp};
 use rankfs_rank::Ledger;
-use rankfs_store::{SharedStore, StoreError, create_exactly};
+use rankfs_store::{Pools, SharedStore, StoreError, Turn, create_exactly, overwrite, version_if_any};
 
 pub use self::report::{Damaged, Loss, Report};
 use self::{
@@ -66,9 +66,13 @@ pub struct Options {
 }
 
 pub struct Repair {
+    /// It fences the stores, which only read until it has been taken.
+    turn: Turn,
     store: SharedStore,
     data: SharedStore,
-    backups: Vec<Copies>,
+    /// The data pool without its reserve, which lost contents could use up.
+    sparing_data: SharedStore,
+    backups: Copies,
     look: Look,
     /// The same in every plan, so that two can be compared.
     now: Timestamp,
@@ -95,22 +99,29 @@ pub struct Diagnosis {
 }
 
 impl Repair {
-    pub fn open(dir: &Path, Options { backups, aside, look }: Options) -> Result<Repair> {
-        let (config, now) = (ClusterConfig::load(dir)?, rankfs_net::clock::now().wall);
-        let open = |path: &PathBuf| {
-            crate::backup::Destination::new(path.into(), None, dir)
-                .and_then(|it| Copies::open(&it, &config.id))
-                .with_context(|| format!("cannot use the backup in {}", path.display()))
-        };
-        let (backups, pools) = (backups.iter().map(open).try_collect()?, config.pools().with_reserve());
+    pub fn open(
+        dir: &Path,
+        sparing: Pools,
+        Options { backups: paths, aside, look }: Options,
+    ) -> Result<Repair> {
+        let (pools, now) = (sparing.clone().with_reserve(), rankfs_net::clock::now().wall);
         let ((store, data), unopenable) = (silence::open(&pools, Then::GiveUp)?, Unopenable::default());
-        let [store, data] = [store, data].map(|it| unopenable.over(it));
+        let (turn, mut backups) = (pools.turn(store.clone()), Copies::default());
+        for path in paths {
+            crate::backup::Destination::new(path.clone(), None, dir)
+                .and_then(|it| backups.add(&it, &pools.cluster, &turn))
+                .with_context(|| format!("cannot use the backup in {}", path.display()))?;
+        }
+        let (_, sparing_data) = silence::open(&sparing, Then::GiveUp)?;
+        let [store, data, sparing_data] =
+            [store, data, sparing_data].map(|it| unopenable.over(turn.over(it)));
         let (aside, unindexed) = (Aside::new(aside, now), Unindexed::default());
-        Ok(Repair { store, data, backups, look, now, aside, unopenable, unindexed })
+        Ok(Repair { turn, store, data, sparing_data, backups, look, now, aside, unopenable, unindexed })
     }
 
-    /// Completes the step in which an earlier repair was killed.
+    /// Comes before any change. It fences an earlier repair, and completes the step in which that was killed.
     pub fn finish_an_earlier_one(&self) -> Result<()> {
+        block_on(self.turn.take_while_open())?;
         self.finish_replacements()?;
         let ranks = self.record()?.map.living().collect_vec();
         block_on(finish_interrupted(&self.store, &ranks))?;
@@ -135,38 +146,37 @@ impl Repair {
 
     /// Changes nothing. `active` are the ranks that the monitors call so.
     pub fn examine(&self, active: &BTreeSet<RankId>) -> Result<Diagnosis> {
-        let mut plan = Plan::make(self, Scope::All)?;
+        let mut plan = Plan::make(self, Scope::All, None)?;
         let (mut flaws, seemed_lost) = (std::mem::take(&mut plan.flaws), plan.lost_contents.clone());
         let serving = active | &self.unreported_holders(&plan, active)?;
         let is_whole = plan.lost_contents.is_empty() && plan.ranks.values().all(|it| it.harm.is_empty());
-        let confirmed = |mut plan: Plan| {
+        let confirmed = |mut plan: Plan, mender| {
             for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
                 if serving.is_empty() || plan.changed_ranks().is_empty() {
                     break;
                 }
-                plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
+                plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents), mender)?);
             }
             anyhow::Ok(plan)
         };
-        plan = confirmed(plan)?;
-        let lost =
-            plan.lost_contents.iter().map(|object| (object.clone(), plan.lost_blocks.get(object).copied()));
-        let backed_up = BTreeMap::from_iter(
-            lost.filter(|(object, block)| self.copy_of_contents(object, block).is_some()),
-        );
+        plan = confirmed(plan, None)?;
+        // From here on, what a backup has counts as sound.
+        let mender = (!self.backups.is_empty()).then_some(&self.backups.contents);
+        if mender.is_some() && !plan.lost_contents.is_empty() {
+            plan = confirmed(Plan::make(self, Scope::Only(&plan.lost_contents), mender)?, mender)?;
+            flaws.extend(std::mem::take(&mut plan.flaws));
+        }
         let omitted =
             if plan.lost_blocks.is_empty() { Default::default() } else { omissions::load(&self.data)? };
-        plan.lost_blocks
-            .retain(|object, block| omitted.has(block.name.id) && !backed_up.contains_key(object));
+        plan.lost_blocks.retain(|_, block| omitted.has(block.name.id));
         let left_out = std::mem::take(&mut plan.lost_blocks);
-        if !backed_up.is_empty() || !left_out.is_empty() {
-            plan.lost_contents
-                .retain(|object| !backed_up.contains_key(object) && !left_out.contains_key(object));
-            plan = confirmed(Plan::make(self, Scope::Only(&plan.lost_contents))?)?;
+        if !left_out.is_empty() {
+            plan.lost_contents.retain(|object| !left_out.contains_key(object));
+            plan = confirmed(Plan::make(self, Scope::Only(&plan.lost_contents), mender)?, mender)?;
         }
-        // The others were deleted while they were being read.
+        // The others are put back, or were deleted while they were being read.
         flaws.retain(|object, _| !seemed_lost.contains(object) || plan.lost_contents.contains(object));
-        let elsewhere = Elsewhere::examine(self, &plan, flaws, backed_up)?;
+        let elsewhere = Elsewhere::examine(self, &plan, flaws, mender)?;
         let (mut to_refresh, mut to_hold, mut in_memory) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (&rank, salvage) in &plan.ranks {
@@ -201,6 +211,10 @@ impl Repair {
         let harm = plan.ranks.values().flat_map(|salvage| salvage.harm.clone()).collect();
         plan.lost_rows.retain(|rank, _| serving.contains(rank));
         report.may_lose_less = !plan.lost_rows.is_empty() || !in_memory.is_empty();
+        self.turn.ensure_answered()?;
+        if !report.is_clean() {
+            self.backups.ensure_unchanged()?;
+        }
         Ok(Diagnosis {
             report,
             harm,
@@ -246,28 +260,30 @@ impl Repair {
 
     fn put_back_from_backups(&self, harm: &[Harm]) -> Result<()> {
         for Harm { object, .. } in harm.iter().filter(|it| it.remedy == Remedy::PutBack) {
-            self.replace(
-                object,
-                &self.copy_of(object).with_context(|| format!("the backup has lost {object}"))?,
-            )?;
+            let copy = self.backups.get(object)?.with_context(|| format!("the backup has lost {object}"))?;
+            self.replace(object, copy)?;
         }
         Ok(())
     }
 
-    /// No store can do that to a damaged object in one step.
-    fn replace(&self, object: &str, bytes: &[u8]) -> Result<()> {
-        self.aside.keep_replacement(object, bytes)?;
-        block_on(self.pool_of(object).delete(object))?;
-        self.finish_replacements()
+    /// For an object that never changes.
+    fn replace(&self, object: &str, bytes: Bytes) -> Result<()> {
+        let (pool, epoch) = (self.pool_of(object), self.first_epoch()?);
+        block_on(async { overwrite(pool, object, version_if_any(pool, object).await?, epoch, bytes).await })
+            .with_context(|| format!("cannot store {object}"))
     }
 
+    fn first_epoch(&self) -> Result<Epoch> {
+        Ok(self.record()?.map.generation().unwrap_or_default().first_epoch())
+    }
+
+    /// A killed repair of release 0.3.0 or earlier may have deleted an object whose only copy is now aside.
     fn finish_replacements(&self) -> Result<()> {
         self.aside.finish_replacements(|object, bytes| {
-            let (pool, generation) =
-                (self.pool_of(object), self.record()?.map.generation().unwrap_or_default());
+            let pool = self.pool_of(object);
             match block_on(pool.guard(object)) {
                 Err(StoreError::Missing) => {
-                    block_on(create_exactly(pool, object, generation.first_epoch(), bytes))
+                    block_on(create_exactly(pool, object, self.first_epoch()?, bytes))
                 }
                 Ok(_) | Err(StoreError::Damaged(_)) => Ok(()),
                 Err(outage) => Err(outage),
@@ -290,7 +306,7 @@ impl Repair {
 
     /// The same by the spare, if the manifest is lost. It reads the rank's tables too.
     pub fn has_left_a_sound_journal(&self, rank: RankId) -> Result<bool> {
-        let sources = Sources { store: &self.store, backup: &|_| None, reached: None };
+        let sources = Sources { store: &self.store, backup: &|_| Ok(None), reached: None };
         let harm = block_on(Salvage::<Ledger>::read(sources, rank))?.into_iter().flat_map(|it| it.harm);
         Ok(!harm.map(|it| it.remedy).contains(&Remedy::MemoryOrSalvage))
     }
@@ -350,7 +366,7 @@ impl Repair {
                 let hold = block_on(Hold::take(&self.store, rank, map.ranks[usize::from(rank)].epoch, run));
                 holds.insert(rank, hold.with_context(|| format!("cannot hold rank {rank}"))?);
             }
-            let first = Plan::make(self, scope)?;
+            let first = Plan::make(self, scope, None)?;
             wanted = first.ranks.keys().copied().filter(|rank| !holds.contains_key(rank)).collect();
             if wanted.is_empty() || holds.is_empty() {
                 return Ok(first);
@@ -358,7 +374,7 @@ impl Repair {
             let (agree, plan) = if first.mended.changes.is_empty() || first.mended.changes == *foreseen {
                 (true, first)
             } else {
-                let second = Plan::make(self, scope)?;
+                let second = Plan::make(self, scope, None)?;
                 let agrees = |rank| first.mended.changes.get(rank) == second.mended.changes.get(rank);
                 (holds.keys().all(agrees), first.confirmed_by(second))
             };
@@ -382,15 +398,8 @@ impl Repair {
             .context("no copy of the rank map can be read, so nothing says which ranks there are: use `rankfs restore`")
     }
 
-    /// Of a block, or else of a pack.
-    fn copy_of_contents(&self, object: &str, block: &Option<rankfs_proto::block::Block>) -> Option<Bytes> {
-        self.backups
-            .iter()
-            .find_map(|backup| block.as_ref().map_or_else(|| backup.pack(object), |it| backup.block(it)))
-    }
-
-    fn copy_of(&self, object: &str) -> Option<Bytes> {
-        self.backups.iter().find_map(|backup| backup.get(object))
+    fn copy_of(&self, object: &str) -> Result<Option<Bytes>, Failure> {
+        self.backups.get(object).map_err(|error| Failure::Store(StoreError::Foreign(format!("{error:#}"))))
     }
 }
 

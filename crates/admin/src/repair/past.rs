@@ -16,12 +16,11 @@ use rankfs_namespace::{
 };
 use rankfs_proto::{
     RankId,
-    block::Block,
     control::{RANK_OBJECTS, RankMap},
     snapshot::SnapshotId,
 };
 use rankfs_rank::{Edit, Ledger};
-use rankfs_store::{SharedStore, StoreError, create_exactly};
+use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -29,7 +28,7 @@ use super::{
     unindexed::Unindexed,
 };
 use crate::{
-    backup::in_parallel,
+    backup::{Mender, in_parallel},
     contents::{Flaws, Look, Lost},
 };
 
@@ -69,8 +68,8 @@ pub fn give_up(store: &SharedStore, flaws: &Flaws) -> Result<()> {
     let bytes = postcard::to_extend(flaws, Vec::new())?;
     let name = name_of(&bytes);
     // A damaged one may have that name.
-    block_on(store.delete(&name))?;
-    Ok(block_on(create_exactly(store, &name, 0, bytes.into()))?)
+    let seen = block_on(version_if_any(store, &name))?;
+    Ok(block_on(overwrite(store, &name, seen, 0, bytes.into()))?)
 }
 
 /// It is also their checksum.
@@ -95,8 +94,6 @@ fn given_up(store: &SharedStore) -> Result<Flaws> {
 pub struct Found {
     /// Each pack or block in which snapshots have lost bytes, with those snapshots.
     pub needed_by: BTreeMap<String, BTreeSet<SnapshotId>>,
-    /// The blocks among those.
-    pub blocks: BTreeMap<String, Block>,
     /// All the damage that has not been given up, whether or not it costs any.
     pub new_flaws: Flaws,
 }
@@ -108,6 +105,8 @@ pub struct Search<'a> {
     pub look: Look,
     /// None for a check, to which such a block is as bad as any.
     pub unindexed: Option<&'a Unindexed>,
+    /// What it can put back is noted there, and is not lost.
+    pub mender: Option<&'a Mender>,
 }
 
 impl Search<'_> {
@@ -135,21 +134,21 @@ impl Search<'_> {
                 .all(|lost| known.iter().any(|known| known.start <= lost.start && lost.end <= known.end))
         };
         seen.retain(|object, lost| is_new(object, lost));
-        let (mut needed_by, mut blocks) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+        let mut needed_by = BTreeMap::<_, BTreeSet<_>>::new();
         // Only now is it worth reading each snapshot by itself.
         if !seen.is_empty() {
             let suspects = seen.keys().cloned().collect();
             let losses =
                 in_parallel("snapshots", ranks, |&rank| self.losses(rank, &suspects))?.into_iter().flatten();
             let left = existing(self.store)?;
+            seen.retain(|object, _| !self.mender.is_some_and(|it| it.has_planned(object)));
             for (flaw, id) in losses.filter(|(it, id)| left.contains(id) && is_new(&it.object, &it.lost)) {
                 seen.entry(flaw.object.clone()).or_default().extend(flaw.lost);
-                blocks.extend(flaw.block.map(|block| (flaw.object.clone(), block)));
                 needed_by.entry(flaw.object).or_default().insert(id);
             }
         }
         seen.values_mut().for_each(|lost| *lost = lost.drain(..).unique().collect());
-        Ok(Found { needed_by, blocks, new_flaws: seen })
+        Ok(Found { needed_by, new_flaws: seen })
     }
 
     fn open(&self, rank: RankId) -> Result<Option<Past>> {
@@ -178,7 +177,7 @@ impl Search<'_> {
         let Some(past) = self.open(rank)? else { return Ok(Vec::new()) };
         let mut verifier =
             Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::PacksAnd(kept))
-                .saving(self.unindexed);
+                .saving(self.unindexed, None);
         block_on(
             past.rows_of_all(self.map.resolve(rank) != rank, |key, head, tail| verifier.see(key, head, tail)),
         )?;
@@ -189,7 +188,8 @@ impl Search<'_> {
         let (Some(past), mut found) = (self.open(rank)?, Vec::new()) else { return Ok(Vec::new()) };
         for id in past.snapshots() {
             let mut verifier =
-                Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::Only(suspects));
+                Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::Only(suspects))
+                    .saving(None, self.mender);
             let mut in_use = BlocksInUse::default();
             block_on(past.rows_of(id, |key, head, tail| {
                 if in_use.see(key, head).is_some() {

@@ -26,7 +26,7 @@ use super::{
     shares::Shares,
 };
 use crate::{
-    backup::{in_parallel, orphans},
+    backup::{self, in_parallel, orphans},
     contents::Flaws,
     external_sort::ExternalSort,
 };
@@ -67,7 +67,8 @@ fn health_of(salvage: &Salvage<Ledger>) -> Health {
 }
 
 impl Plan {
-    pub fn make(repair: &Repair, scope: Scope) -> Result<Plan> {
+    /// With a mender, the contents that a backup has are noted there, and are not lost.
+    pub fn make(repair: &Repair, scope: Scope, mender: Option<&backup::Mender>) -> Result<Plan> {
         let (record, backup) = (repair.record()?, &|object: &str| repair.copy_of(object));
         let sources =
             |rank| Sources { store: &repair.store, backup, reached: record.reached.get(&rank).copied() };
@@ -96,7 +97,7 @@ impl Plan {
         for (&rank, salvage) in &mut ranks {
             let mut verifier =
                 Verifier::new(&repair.data, repair.look, salvage.packs(repair.data.clone()), scope)
-                    .saving(Some(&repair.unindexed));
+                    .saving(Some(&repair.unindexed), mender);
             let shares = shares.entry(rank).or_default();
             let mut keep = |clue: Option<(Ino, Clue)>| {
                 clue.map_or(Ok(()), |(ino, it)| clues.put(&ino.0.to_be_bytes(), &it))
@@ -154,7 +155,7 @@ impl Plan {
             let [inode, block] =
                 [&survey.last_inodes, &survey.last_blocks].map(|it| *it.get(&rank).unwrap_or(&0));
             let ledger = ledgers.entry(rank).or_default();
-            let mut known = repair.backups.iter().flat_map(|it| it.snapshots.clone()).collect_vec();
+            let mut known = repair.backups.snapshots().cloned().collect_vec();
             block_on(salvage.older_ledgers(|older| known.extend(ledger.learn_from(older))))?;
             ledger.recover(rank, generation, (inode, block), repair.now);
             let stored = salvage.snapshots().collect_vec();
@@ -285,7 +286,7 @@ fn fill_chunks(
         }
         _ => {}
     };
-    block_on(salvage.rows(Sources { store, backup: &|_| None, reached: None }, see))?;
+    block_on(salvage.rows(Sources { store, backup: &|_| Ok(None), reached: None }, see))?;
     block_on(salvage.packs(data.clone()).read_tails(tails, |raw, _, tail| {
         let (key, head) = &heads[raw];
         tail.and_then(|tail| changes.fill(key, &[&head[..], &tail].concat()));

@@ -5,18 +5,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rankfs_proto::{RankId, ids::Generation, snapshot::SnapshotId, time::HOLDER_LEASE};
-use rankfs_store::{SharedStore, create_exactly};
+use rankfs_store::{SharedStore, StoreError, create_exactly};
 use serde::{Deserialize, Serialize};
 
-use super::{Inspector, RankRows, packs::PATIENCE};
+use super::{Inspector, RankRows};
 use crate::{
-    Failure, Key, Ledger,
+    Failure, Ledger,
     journal::Position,
     manifest::{Manifest, wrap},
     objects::{Id, Object, Objects, PREFIX},
-    pack::{PackId, PackStore, Pointer, tail_of},
+    pack::{PackId, Pointer},
+    salvage::Packs,
     table::StoredTable,
 };
 
@@ -44,6 +45,11 @@ impl PackUse {
 }
 
 impl Inspector {
+    /// Of the present and the snapshots.
+    pub fn table_bytes(&self) -> u64 {
+        self.manifest.all_tables().values().map(|table| table.bytes).sum()
+    }
+
     /// None if the rank has no part in the snapshot. The image must be [verified](RankImage::verify) before it is kept.
     pub fn image(self, id: SnapshotId) -> Option<RankImage> {
         let mut manifest = self.manifest;
@@ -121,18 +127,9 @@ impl RankImage {
         Object::Pack(tail.pack).name(self.rank)
     }
 
-    /// Visits each row's key with its tail, which is None if that is missing or damaged.
-    pub async fn read_tails(
-        &self,
-        packs: SharedStore,
-        wanted: Vec<(Pointer, Key)>,
-        mut visit: impl FnMut(&Key, Pointer, Option<Vec<u8>>) + Send,
-    ) -> Result<(), Failure> {
-        let (data, secret) = (Objects { store: packs, rank: self.rank }, self.manifest.packs.secret);
-        let store = PackStore { data, secret: secret.unwrap_or_default(), patience: PATIENCE };
-        store
-            .read_each(wanted, |at, key, opened| visit(key, at, opened.and_then(|it| tail_of(key, it))))
-            .await
+    /// Its packs, as this pool or a copy of it has them.
+    pub fn packs_in(&self, data: SharedStore) -> Packs {
+        Packs::new(data, self.rank, &self.manifest)
     }
 
     pub async fn ledger<L: Ledger>(&self, store: SharedStore) -> Result<L, Failure> {
@@ -166,6 +163,19 @@ impl RankImage {
         Ok((RankImage { rank, manifest }, needed.collect()))
     }
 
+    /// Comes before one of its packs is put back into the data pool. If the rank that is in `store` now is started again, it
+    /// then deletes the pack unless it needs it.
+    pub async fn mark_pack(&self, store: &SharedStore, pack: &str) -> Result<(), Failure> {
+        let objects = Objects { store: store.clone(), rank: self.rank };
+        let mut ids = self.manifest.packs.lengths().map(|(id, _)| id);
+        match (ids.find(|&id| objects.name(Object::Pack(id)) == pack), objects.guard(Object::Manifest).await)
+        {
+            (Some(id), Ok(_)) => objects.ensure(Object::Marker(id), id.writer.epoch, Bytes::new()).await,
+            (_, Err(failure)) if !failure.is_damage() => Err(failure),
+            _ => Ok(()),
+        }
+    }
+
     /// Gives the rank this manifest and an empty journal. The snapshot gets a new id, so that it does not go when the
     /// backup is replaced: it now stands for all the others too.
     pub async fn install(mut self, store: SharedStore, generation: Generation) -> Result<(), Failure> {
@@ -196,13 +206,17 @@ impl RankImage {
 pub async fn find_a_holder(store: &SharedStore) -> Result<Option<String>, Failure> {
     let mut segments = store.list(PREFIX).await.map_err(Failure::Store)?;
     segments.retain(|name| name.contains(".journal."));
-    let ends = || join_all(segments.iter().map(|name| store.guard(name)));
-    let before = ends().await;
+    let end = async |name: &String| match store.guard(name).await {
+        Err(StoreError::Missing | StoreError::Damaged(_)) => Ok(None),
+        found => found.map(Some).map_err(Failure::Store),
+    };
+    let ends = || try_join_all(segments.iter().map(end));
+    let before = ends().await?;
     if !segments.is_empty() {
         store.pause(2 * HOLDER_LEASE).await;
     }
-    let has_grown = |ends| matches!(ends, (Ok(before), Ok(after)) if before != after);
-    Ok(before.into_iter().zip(ends().await).position(has_grown).map(|at| segments[at].clone()))
+    let has_grown = |ends| matches!(ends, (Some(before), Some(after)) if before != after);
+    Ok(before.into_iter().zip(ends().await?).position(has_grown).map(|at| segments[at].clone()))
 }
 
 /// The highest epoch that a journal's segment is named after, if there is any.

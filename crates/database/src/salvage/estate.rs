@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rankfs_proto::{RankId, snapshot::SnapshotId};
-use rankfs_store::create_exactly;
+use rankfs_store::{overwrite, version_if_any};
 
 use super::{Harm, Remedy, Salvage, Sources, is_given_up, manifest, problem_of};
 use crate::{
@@ -50,13 +50,13 @@ impl<L: Ledger> Salvage<L> {
         if self.harm.iter().all(|harm| harm.remedy != Remedy::Rebuild) {
             return Ok(());
         }
-        let (objects, best) = (&self.objects, manifest::best(&self.objects).await);
+        let (objects, name) = (&self.objects, self.objects.name(Object::Manifest));
+        let seen = version_if_any(&objects.store, &name).await.map_err(Failure::Store)?;
+        let best = manifest::best(objects).await;
         problem_of(&best)?;
         let (manifest, _) = best.ok().flatten().unwrap_or_default();
-        let (name, epoch) = (objects.name(Object::Manifest), manifest.checkpoint.position.segment.epoch);
-        // Without this mark, a repair that is killed in between would leave no sign of damage.
+        let epoch = manifest.checkpoint.position.segment.epoch;
         objects.ensure(Object::Formatted, epoch, Bytes::new()).await?;
-        objects.store.delete(&name).await.map_err(Failure::Store)?;
-        create_exactly(&objects.store, &name, epoch, manifest.encode(objects)).await.map_err(Failure::Store)
+        overwrite(&objects.store, &name, seen, epoch, manifest.encode(objects)).await.map_err(Failure::Store)
     }
 }

@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_proto::{Epoch, RankId, ids::Generation};
-use rankfs_store::{SharedStore, create_exactly};
+use rankfs_store::{SharedStore, overwrite, version_if_any};
 use serde::{Deserialize, Serialize};
 
 use super::{manifest, problem_of};
@@ -115,6 +115,8 @@ impl Hold {
             // A holder takes a swap within its own epoch for its own.
             problem_of(&objects.seal(Object::Manifest, found?.epoch.max(known) + 1).await)?;
         }
+        let (store, name) = (&objects.store, objects.name(Object::Manifest));
+        let seen = version_if_any(store, &name).await.map_err(Failure::Store)?;
         let found = objects.load(Object::Manifest).await.map(|(_, guard)| guard);
         problem_of(&found)?;
         if notice_of(objects).await?.is_some_and(|notice| notice.decides) {
@@ -123,7 +125,6 @@ impl Hold {
         let mut manifest = manifest::best(objects).await?.unwrap_or_default().0;
         manifest.version = manifest.version.max(found.as_ref().map_or(0, |guard| guard.position)) + 1;
         let bytes = wrap(objects, Object::Manifest, &(manifest, Notice { run, next: None, decides: false }));
-        let (store, name) = (&objects.store, objects.name(Object::Manifest));
         let posted = match found {
             Ok(guard) => store.swap(&name, guard, bytes).await,
             Err(_) => {
@@ -131,8 +132,7 @@ impl Hold {
                 let writers =
                     listed.filter_map(|it| if let Object::Segment(id) = it { Some(id.epoch) } else { None });
                 let sealers = fences::guards(objects).await.into_iter().flatten().map(|guard| guard.epoch);
-                store.delete(&name).await.map_err(Failure::Store)?;
-                create_exactly(store, &name, writers.chain(sealers).fold(known, Epoch::max), bytes).await
+                overwrite(store, &name, seen, writers.chain(sealers).fold(known, Epoch::max), bytes).await
             }
         };
         posted.map_err(|error| match error {

@@ -81,8 +81,8 @@ pub enum Found<'a> {
 #[derive(Clone, Copy)]
 pub struct Sources<'a> {
     pub store: &'a SharedStore,
-    /// A verified copy of an object that never changes.
-    pub backup: &'a (dyn Fn(&str) -> Option<Bytes> + Sync),
+    /// A verified copy of an object that never changes. It is None only if the backups have answered that they lack it.
+    pub backup: &'a (dyn Fn(&str) -> Result<Option<Bytes>, Failure> + Sync),
     /// By the monitors' record.
     pub reached: Option<Reached>,
 }
@@ -228,7 +228,7 @@ impl<L: Ledger> Salvage<L> {
         for wanted in wanted {
             let (object, loaded) = (self.objects.name(wanted), self.objects.load(wanted).await);
             problem_of(&loaded)?;
-            let (mut stored, copy) = (loaded.ok().map(|(bytes, _)| bytes), (sources.backup)(&object));
+            let (mut stored, copy) = (loaded.ok().map(|(bytes, _)| bytes), (sources.backup)(&object)?);
             if stored.is_none() && copy.is_none() {
                 stored = self.remains_of(wanted).await?;
             }
@@ -330,6 +330,11 @@ impl Packs {
             secret: manifest.packs.secret.unwrap_or_default(),
             patience: std::time::Duration::from_secs(120),
         })
+    }
+
+    /// The same packs in another place.
+    pub fn copied_to(&self, store: SharedStore) -> Packs {
+        Packs(PackStore { data: Objects { store, rank: self.0.data.rank }, ..self.0.clone() })
     }
 
     pub fn name(&self, pointer: Pointer) -> String {

@@ -124,7 +124,7 @@ fn a_refresh_without_a_manifest_leaves_every_record_under_a_spare() {
 fn records_left_by(world: &mut World, holder: usize) -> usize {
     world.run_until(|world| world.halted(holder).is_some());
     let store: SharedStore = Arc::new(world.store.clone());
-    let sources = Sources { store: &store, backup: &|_| None, reached: None };
+    let sources = Sources { store: &store, backup: &|_| Ok(None), reached: None };
     let left = Salvage::<History>::read(sources, world.rank).now_or_never().unwrap().unwrap().unwrap();
     assert_eq!(left.gaps, vec![]);
     left.ledger.0.len()

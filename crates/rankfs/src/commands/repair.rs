@@ -14,6 +14,7 @@ use rankfs_admin::{
     output::say,
     repair::{Damaged, Diagnosis, Loss, Options, Repair, Report},
 };
+use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     Epoch, RankId,
     control::{Phase, RankInfo},
@@ -70,8 +71,8 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
     let has_backup = !backup.is_empty();
     let look = if skim { Look::AtTheEnd } else { Look::Throughout };
     let options = Options { backups: backup, aside: aside.unwrap_or_else(|| dir.join("repairs")), look };
-    let folder = dir.to_owned();
-    let repair = Arc::new(spawn_blocking(move || Repair::open(&folder, options)).await??);
+    let (folder, pools) = (dir.to_owned(), ClusterConfig::load(dir)?.pools());
+    let repair = Arc::new(spawn_blocking(move || Repair::open(&folder, pools, options)).await??);
 
     let is_running = serving.is_some();
     if yes {

@@ -7,7 +7,8 @@ use rankfs_admin::{
     backup::{Contents, Destination, Present, Restored, restore, undo_restore},
     output::say,
 };
-use rankfs_proto::snapshot::RESTORED;
+use rankfs_net::ClusterConfig;
+use rankfs_proto::{Level, snapshot::RESTORED};
 use rankfs_testbed::{Launch, LocalCluster};
 use tokio::task::spawn_blocking;
 
@@ -49,9 +50,9 @@ pub async fn run(
     if let Ok(local) = LocalCluster::open(dir, Launch::lasting()?) {
         local.start_store().await?;
     }
-    let dir = dir.to_owned();
+    let (dir, pools) = (dir.to_owned(), ClusterConfig::load(dir)?.pools());
     let Some(folder) = folder else {
-        spawn_blocking(move || undo_restore(&dir)).await??;
+        spawn_blocking(move || undo_restore(&dir, pools)).await??;
         return say(
             "The file system is as it was before the restore. Start the cluster, run `rankfs check`, and mount afresh.",
         );
@@ -59,8 +60,9 @@ pub async fn run(
     let folder = Destination::new(folder, key.key, &dir)?;
     let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
     let present = if yes { Present::Erase } else { Present::Keep };
-    let Restored { snapshot, ranks, can_be_undone, has_contents, left_out } =
-        spawn_blocking(move || restore(&dir, &folder, snapshot.as_deref(), contents, present)).await??;
+    let Restored { snapshot, ranks, can_be_undone, has_contents, left_out, lost, level } =
+        spawn_blocking(move || restore(&dir, pools, (&folder, snapshot.as_deref()), contents, present))
+            .await??;
     let taken = super::snapshot::taken(&snapshot);
     say(format_args!(
         "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh."
@@ -74,6 +76,18 @@ pub async fn run(
             "The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."
         ),
     })?;
+    if level < Level::NEWEST {
+        say(format_args!(
+            "The cluster is at level {level}: run `rankfs upgrade finish` before you mount with this release."
+        ))?;
+    }
+    if let Some(first) = lost.first() {
+        say(format_args!(
+            "{} blocks and packs have lost bytes that files need, such as {first}. Those files give EIO, and `rankfs check` \
+             names them.",
+            lost.len()
+        ))?;
+    }
     for tree in left_out {
         let tree = super::values::printable(&tree);
         say(format_args!(

@@ -19,7 +19,7 @@ use super::{
     object::Object,
     sync_dir, unknown,
 };
-use crate::{BYTES_PER_OBJECT, Space, StoreError};
+use crate::{BYTES_PER_OBJECT, Change, Space, StoreError, Version};
 
 const FORMAT: &str = "1";
 /// Names are spread over this many directories, so that millions of blocks leave each one small.
@@ -217,6 +217,39 @@ impl Folder {
             Ok(_) | Err(StoreError::Damaged(_) | StoreError::Missing) => self.delete(name),
             Err(error) => Err(error),
         }
+    }
+
+    pub fn version(&self, name: &str) -> Result<Version, StoreError> {
+        let file = found(fs::metadata(self.path(name)))?.ok_or(StoreError::Missing)?;
+        let state = match self.object(name).and_then(|object| Ok((object.id(), object.head()?.guard))) {
+            Ok((id, guard)) => Some((id, guard.epoch, guard.position)),
+            Err(StoreError::Damaged(_)) => None,
+            Err(error) => return Err(error),
+        };
+        Ok(Version::of((file.ino(), file.mtime(), file.mtime_nsec(), state)))
+    }
+
+    /// No call changes a file only if it is as it was. So the object's first file is locked from the look to the change, and
+    /// a process that is frozen between the two keeps others from this object until it ends.
+    pub fn change_version(&self, name: &str, expected: Version, change: Change) -> Result<(), StoreError> {
+        let lock = found(fs::File::open(self.path(name)))?.ok_or(StoreError::Missing)?;
+        if flock(&lock, FlockOperation::NonBlockingLockExclusive) == Err(rustix::io::Errno::WOULDBLOCK) {
+            return Err(StoreError::Unknown(format!(
+                "another restore or repair is changing {name}: end that one"
+            )));
+        }
+        if self.version(name)? != expected {
+            return Err(StoreError::Refused);
+        }
+        let Change::Replace(epoch, data) = change else { return self.delete(name) };
+        let (replaced, header) = (self.object(name).ok(), Header::original(rand::random(), epoch));
+        let draft = self.drafts.join(format!("{:016x}", header.object_id));
+        Extent::create(&draft, header, &data)
+            .and_then(|_| fs::rename(&draft, self.path(name)))
+            .inspect_err(|_| _ = fs::remove_file(&draft))?;
+        sync_dir(&self.shard_of(name)).map_err(unknown)?;
+        replaced.inspect(Object::remove_changes);
+        Ok(())
     }
 
     /// On its way, it finishes deletes that a crash cut short.

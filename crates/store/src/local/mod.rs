@@ -30,8 +30,8 @@ use self::{
     object::{Swapped, Tail},
 };
 use crate::{
-    Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, locks::Mutex, on_threads_of,
-    sleep,
+    Change, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, Version, locks::Mutex,
+    on_threads_of, sleep,
 };
 
 /// How many journals' files stay open between appends.
@@ -202,6 +202,20 @@ impl Store for LocalStore {
             } else {
                 shared.folder.delete_up_to(name, epoch)
             }
+        })
+    }
+
+    fn version(&self, name: &str) -> Pending<Version> {
+        self.run(name, |shared, name| shared.folder.version(name))
+    }
+
+    fn change_version(&self, name: &str, expected: Version, change: Change) -> Pending<()> {
+        self.run(name, move |shared, name| {
+            if let Change::Replace(_, data) = &change {
+                shared.ensure_room(data.len())?;
+            }
+            shared.tails.lock().remove(name);
+            shared.folder.change_version(name, expected, change)
         })
     }
 

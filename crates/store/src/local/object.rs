@@ -49,6 +49,10 @@ impl Object {
         Ok(Self { path, original, changes: changes.into(), drafts: drafts.to_owned() })
     }
 
+    pub fn id(&self) -> u64 {
+        self.original.header.object_id
+    }
+
     /// The present state. It is durable, even if the process that made it has yet to sync.
     pub fn head(&self) -> Result<Head, StoreError> {
         for _ in 0..ATTEMPTS {

@@ -60,11 +60,13 @@ api! {
 
     fn aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
     fn aio_get_return_value(Handle) -> c_int;
+    fn aio_get_version(Handle) -> u64;
     fn aio_release(Handle);
 
     fn create_write_op() -> Handle;
     fn release_write_op(Handle);
     fn write_op_assert_exists(Handle);
+    fn write_op_assert_version(Handle, u64);
     fn write_op_cmpxattr(Handle, Text, u8, *const u8, usize);
     fn write_op_setxattr(Handle, Text, *const u8, usize);
     fn write_op_create(Handle, c_int, Text);

@@ -45,8 +45,8 @@ use self::{
     pool::{Snapshot, Step},
 };
 use crate::{
-    BYTES_PER_OBJECT, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError,
-    locks::Mutex, off_thread, sleep,
+    BYTES_PER_OBJECT, Change, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError,
+    Version, locks::Mutex, off_thread, sleep,
 };
 
 const EPOCH: &CStr = c"rankfs.epoch";
@@ -255,6 +255,27 @@ impl Store for RadosStore {
                 Err(StoreError::Missing | StoreError::Refused) => Ok(()),
                 other => other,
             }
+        })
+    }
+
+    fn version(&self, name: &str) -> Pending<Version> {
+        Box::pin(self.snapshot(name, 0, 0, false).map_ok(|snapshot| Version(snapshot.version)))
+    }
+
+    fn change_version(&self, name: &str, Version(expected): Version, change: Change) -> Pending<()> {
+        let (reserve, last) = match change {
+            Change::Delete => (Reserve::Spared, vec![Step::Remove]),
+            Change::Replace(epoch, data) => {
+                (self.1, vec![Step::Replace(data), Step::Set(EPOCH, epoch), Step::Set(POSITION, 0)])
+            }
+        };
+        let (object, steps) =
+            (name.to_owned(), [vec![Step::MustExist, Step::MustHaveVersion(expected)], last].concat());
+        self.0.run(Some(name), move |pool| async move {
+            pool.write(&object, &steps, reserve).await.map_err(|error| match error.raw_os_error() {
+                Some(libc::ERANGE | libc::EOVERFLOW) => StoreError::Refused,
+                _ => translate(error),
+            })
         })
     }
 

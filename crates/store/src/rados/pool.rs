@@ -50,6 +50,8 @@ unsafe impl Sync for Pool {}
 pub enum Step {
     MustExist,
     MustBeNew,
+    /// Fails with `ERANGE` or `EOVERFLOW` unless it is the object's [version](Snapshot::version).
+    MustHaveVersion(u64),
     /// Fails with `ECANCELED` unless the attribute is this number.
     MustEqual(&'static CStr, u64),
     /// Fails with `ECANCELED` if the attribute is there.
@@ -68,6 +70,8 @@ pub enum Step {
 pub struct Snapshot {
     api: &'static Api,
     pub size: u64,
+    /// Each write takes the next of its placement group, so none comes twice under one name.
+    pub version: u64,
     pub data: Vec<u8>,
     filled: usize,
     attributes: Handle,
@@ -87,7 +91,8 @@ struct InFlight {
     slots: Arc<Semaphore>,
     /// The object, if this is a write into the reserve.
     forced: Option<String>,
-    finish: Box<dyn FnOnce(c_int) + Send>,
+    /// It gets the result, and the object's version.
+    finish: Box<dyn FnOnce(c_int, u64) + Send>,
 }
 
 impl Pool {
@@ -124,7 +129,7 @@ impl Pool {
             (api.release_write_op)(op);
             code
         };
-        self.submit((), forced, start).await
+        self.submit((), forced, start).await.map(drop)
     }
 
     /// An OSD that is past its fail-safe limit drops writes into the reserve with no answer, and librados does not send
@@ -149,8 +154,14 @@ impl Pool {
         attributes: bool,
     ) -> io::Result<Snapshot> {
         let (api, object) = (self.cluster.api, CString::new(object)?);
-        let blank =
-            Snapshot { api, size: 0, data: Vec::with_capacity(length), filled: 0, attributes: null_mut() };
+        let blank = Snapshot {
+            api,
+            size: 0,
+            version: 0,
+            data: Vec::with_capacity(length),
+            filled: 0,
+            attributes: null_mut(),
+        };
         // SAFETY: `submit` keeps the snapshot in place until the operation completes.
         let start = move |completion, into: *mut Snapshot| unsafe {
             let op = (api.create_read_op)();
@@ -173,19 +184,21 @@ impl Pool {
             (api.release_read_op)(op);
             code
         };
-        let mut snapshot = self.submit(blank, None, start).await?;
+        let (mut snapshot, version) = self.submit(blank, None, start).await?;
+        snapshot.version = version;
         // SAFETY: librados has written this many bytes.
         unsafe { snapshot.data.set_len(snapshot.filled.min(length)) };
         Ok(snapshot)
     }
 
-    /// `start` sends an operation with the completion that it is given, and may point it at `output`.
+    /// `start` sends an operation with the completion that it is given, and may point it at `output`. The object's version comes
+    /// back with that.
     async fn submit<T: Send + 'static>(
         &self,
         output: T,
         forced: Option<String>,
         start: impl FnOnce(Handle, *mut T) -> c_int,
-    ) -> io::Result<T> {
+    ) -> io::Result<(T, u64)> {
         let (api, slot) = (self.cluster.api, self.slots.acquire_arc().await);
         let (done, finished) = oneshot::channel();
         // SAFETY: the output stays where it is until `finish` is called or dropped, and neither happens while librados
@@ -194,9 +207,9 @@ impl Pool {
             let _staying = exit::stay()?;
             let (number, mut output) = (NEXT_NUMBER.fetch_add(1, Ordering::Relaxed), vec![output]);
             let place = output.as_mut_ptr();
-            let finish = Box::new(move |code| {
+            let finish = Box::new(move |code, version| {
                 drop(slot);
-                _ = done.send((code, output));
+                _ = done.send((code, version, output));
             });
             IN_FLIGHT.get().lock().insert(number, InFlight { slots: self.slots.clone(), forced, finish });
             let mut completion = null_mut();
@@ -207,8 +220,8 @@ impl Pool {
             }
             check(code).inspect_err(|_| drop(IN_FLIGHT.get().lock().remove(&number)))?;
         }
-        let (code, mut output) = finished.await.map_err(io::Error::other)?;
-        check(code).map(|()| output.swap_remove(0))
+        let (code, version, mut output) = finished.await.map_err(io::Error::other)?;
+        check(code).map(|()| (output.swap_remove(0), version))
     }
 
     /// Blocks while it walks the whole pool.
@@ -263,7 +276,9 @@ unsafe extern "C" fn complete(completion: Handle, number: *mut c_void) {
     let operation = IN_FLIGHT.get().lock().remove(&(number as usize));
     if let (Some(operation), Ok(api)) = (operation, ffi::api()) {
         // SAFETY: the completion is live during its callback.
-        (operation.finish)(unsafe { (api.aio_get_return_value)(completion) });
+        let (code, version) =
+            unsafe { ((api.aio_get_return_value)(completion), (api.aio_get_version)(completion)) };
+        (operation.finish)(code, version);
     }
 }
 
@@ -278,6 +293,7 @@ impl Step {
             match self {
                 Self::MustExist => (api.write_op_assert_exists)(op),
                 Self::MustBeNew => (api.write_op_create)(op, ffi::CREATE_EXCLUSIVE, null()),
+                Self::MustHaveVersion(version) => (api.write_op_assert_version)(op, *version),
                 Self::MustEqual(name, value) => compare(name, ffi::COMPARE_EQUAL, *value),
                 // The OSD takes a missing one for empty.
                 Self::MustLack(name) => {

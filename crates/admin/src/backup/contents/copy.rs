@@ -3,21 +3,27 @@
 //! Tables never change, and within a [lineage](crate::backup::lineage) a hidden row stays hidden. So whatever a snapshot needs
 //! beyond the last backup is named in the tables that the last one lacks, and only those are read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use anyhow::{Context, Result};
-use futures::executor::block_on;
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use rankfs_blocks::{is_sound, stored_bytes};
+use rankfs_blocks::{is_sound, merge, stored_bytes};
 use rankfs_database::inspect::{PackUse, RankImage};
 use rankfs_namespace::audit::blocks_named;
-use rankfs_proto::{Ino, RankId};
+use rankfs_proto::{Ino, RankId, block::Block};
 use rankfs_store::SharedStore;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Blocks, Catalog, PIECES_AT_ONCE, block_file, left_out::LeftOut, load, pack_file, packs_as_store,
+    Catalog, PIECES_AT_ONCE, block_file,
+    left_out::LeftOut,
+    load,
+    needed::{Blocks, damaged_packs},
+    pack_file, packs_as_store,
 };
 use crate::{
     backup::{folder::Folder, meter::Meter},
@@ -51,6 +57,15 @@ pub struct Outcome {
 #[error("a table cannot be read")]
 pub struct Unreadable;
 
+#[derive(Clone, Copy)]
+struct Files<'a> {
+    /// All the snapshot's rows.
+    all: &'a Frozen,
+    left_out: &'a LeftOut,
+    /// By the backup that this one builds on.
+    was_left_out: &'a LeftOut,
+}
+
 /// What one piece of some tables points to.
 #[derive(Default)]
 struct Survey {
@@ -64,7 +79,7 @@ impl Copier<'_> {
     pub fn copy(&self, ranks: &mut [RankImage], base: Option<Base>, trees: &[Vec<u8>]) -> Result<Outcome> {
         let (tables, earlier) = (self.folder.as_store(), base.as_ref().map_or(&[][..], |base| base.ranks));
         let all = Frozen::open(ranks, &tables).context(Unreadable)?;
-        let left_out = LeftOut::find(&all, trees).context(Unreadable)?;
+        let mut left_out = LeftOut::find(&all, trees).context(Unreadable)?;
         let new = Frozen::open(&own_tables(ranks, earlier), &tables)?;
         let (mut added, mut pieces, mut block_bytes) = (BTreeMap::new(), Vec::new(), 0);
         for (piece, survey) in new.pieces([everything()]).into_iter().zip(surveys(&new, &left_out)?) {
@@ -81,13 +96,15 @@ impl Copier<'_> {
             image.recount_packs(of_rank(earlier, image.rank), added, dropped).context(Unreadable)?;
         }
 
-        let known = |pack: &String, length: u32| {
-            let hash = *base.as_ref()?.catalog.packs.get(pack)?;
-            (!earlier.is_empty() || self.has_pack(pack, hash, length.into())).then_some(hash)
+        let known = |pack: &String, length: u32| match base.as_ref().and_then(|it| it.catalog.packs.get(pack))
+        {
+            Some(&hash) if !earlier.is_empty() || self.has_pack(pack, hash, length.into())? => Ok(Some(hash)),
+            _ => Ok(None),
         };
         let (mut packs, mut new_packs) = (BTreeMap::new(), BTreeMap::new());
         let needed = ranks.iter().flat_map(RankImage::packs).collect_vec();
-        let hashes: Vec<_> = needed.par_iter().map(|(pack, length)| known(pack, *length)).collect();
+        let hashes: Vec<_> =
+            needed.par_iter().map(|(pack, length)| known(pack, *length)).collect::<Result<_>>()?;
         for ((pack, length), hash) in needed.into_iter().zip(hashes) {
             match hash {
                 Some(hash) => packs.insert(pack, hash),
@@ -101,35 +118,51 @@ impl Copier<'_> {
             .map(|(pack, &length)| self.copy_pack(pack, length));
         packs.extend(copied.collect::<Result<Vec<_>>>()?.into_iter().flatten());
 
-        let (copies, mut lost) = (packs_as_store(self.folder, packs.clone()), BTreeSet::new());
-        for pieces in pieces.chunks(PIECES_AT_ONCE * rayon::current_num_threads()) {
-            let is_new = |pack: &String| new_packs.contains_key(pack);
-            let found =
-                pieces.par_iter().with_max_len(1).map(|it| lost_packs(&new, it, ranks, &copies, is_new));
-            lost.extend(found.collect::<Result<Vec<_>>>()?.into_iter().flatten());
+        let (copies, is_new) =
+            (packs_as_store(self.folder, packs.clone()), |it: &String| new_packs.contains_key(it));
+        let mut lost =
+            BTreeSet::from_iter(damaged_packs(&new, &pieces, (ranks, &copies), is_new, |_, _| Ok(true))?);
+        for (pack, &hash) in lost.iter().filter_map(|pack| packs.get_key_value(pack)) {
+            // The data pool is to blame only if the folder has just what that gave.
+            let file = pack_file(pack, hash);
+            let is_intact = self.folder.read_object(&file, hash)?.is_ok();
+            ensure!(is_intact, "{} was lost or damaged after it had been copied", self.folder.shown(&file));
         }
-        lost.extend(self.copy_blocks(&new, &pieces, &all, &left_out)?);
-        if let Some(base) = base.filter(|base| !base.ranks.is_empty()) {
-            let taken_in = all.pieces(
-                LeftOut::of(self.folder, base.catalog).context(Unreadable)?.rows_taken_in_by(&left_out),
-            );
-            lost.extend(self.copy_blocks(&all, &taken_in, &all, &left_out)?);
+        let of_base = base.as_ref().map(|base| LeftOut::of(self.folder, base.catalog).context(Unreadable));
+        let was_left_out = match of_base.transpose() {
+            Err(_) if self.rereads => LeftOut::default(),
+            read => read?.unwrap_or_default(),
+        };
+        let mut unnamed = Vec::new();
+        let files = Files { all: &all, left_out: &left_out, was_left_out: &was_left_out };
+        lost.extend(self.copy_blocks(&new, &pieces, files, &mut unnamed)?);
+        if !earlier.is_empty() {
+            lost.extend(self.copy_blocks(
+                &all,
+                &all.pieces(was_left_out.rows_taken_in_by(&left_out)),
+                files,
+                &mut unnamed,
+            )?);
         }
+        unnamed.into_iter().for_each(|file| left_out.add(file));
         Ok(Outcome { packs, left_out, lost })
     }
 
-    fn has_pack(&self, pack: &str, hash: u64, length: u64) -> bool {
+    fn has_pack(&self, pack: &str, hash: u64, length: u64) -> Result<bool> {
         let file = pack_file(pack, hash);
-        self.folder.length(&file).is_ok_and(|found| found == Some(length))
-            && (!self.rereads || self.folder.read_object(&file, hash).is_ok())
+        Ok(self.folder.length(&file)? == Some(length)
+            && (!self.rereads || self.folder.read_object(&file, hash)?.is_ok()))
     }
 
     /// Returns its name and its hash, unless the pool has lost it.
     fn copy_pack(&self, pack: &str, length: u64) -> Result<Option<(String, u64)>> {
         self.meter.await_turn(length);
-        let Some(bytes) = load(self.data, pack, length)?.filter(|it| !it.is_empty()) else { return Ok(None) };
+        let bytes = load(self.data, pack, length)?;
+        if bytes.is_empty() {
+            return Ok(None);
+        }
         let hash = xxh3_64(&bytes);
-        let is_there = self.has_pack(pack, hash, bytes.len() as u64);
+        let is_there = self.has_pack(pack, hash, bytes.len() as u64)?;
         if !is_there {
             self.folder.write(&pack_file(pack, hash), bytes)?;
         }
@@ -137,16 +170,16 @@ impl Copier<'_> {
         Ok(Some((pack.to_owned(), hash)))
     }
 
-    /// Copies the blocks that any chunk in these pieces names, whatever has become of its file: a file with no name may
-    /// still get one. Returns those that are lost.
+    /// Copies the blocks that the chunks in these pieces name, and returns those that are lost. No restore needs a file that
+    /// has no name. One that may still get its first is added to `unnamed`, so that the next backup looks at it again.
     fn copy_blocks(
         &self,
         rows: &Frozen,
         pieces: &[Vec<Keys>],
-        all: &Frozen,
-        left_out: &LeftOut,
+        files: Files,
+        unnamed: &mut Vec<Ino>,
     ) -> Result<BTreeSet<String>> {
-        let mut lost = BTreeSet::new();
+        let (Files { all, left_out, was_left_out }, mut lost) = (files, BTreeSet::new());
         for pieces in pieces.chunks(PIECES_AT_ONCE) {
             let named = pieces.par_iter().with_max_len(1).map(|piece| {
                 let mut named = Vec::new();
@@ -158,21 +191,22 @@ impl Copier<'_> {
                 blocks.add(Some(named).filter(|(file, _)| !left_out.has(*file)));
             }
             let blocks = blocks.0.into_iter().collect_vec();
-            let absent = blocks.par_iter().with_max_len(1).map(|(block, (file, used))| {
-                let (name, length) = (block_file(block), stored_bytes(block.size));
-                let is_there = self.folder.length(&name)? == Some(length)
-                    && (!self.rereads || self.folder.read(&name).is_ok_and(|it| is_sound(block, used, &it)));
-                if !is_there {
-                    self.meter.await_turn(length);
-                    match load(self.data, &block.name.object(), length)?
-                        .filter(|it| is_sound(block, used, it))
-                    {
-                        Some(bytes) => self.folder.write(&name, bytes)?,
-                        None => return Ok(Some((*file, block.name))),
-                    }
-                }
-                self.meter.advance(length, !is_there);
-                Ok(None)
+            let lacking = blocks.par_iter().with_max_len(1).map(|it @ (block, (file, used))| {
+                // While a file is left out, no backup that mends the folder looks at its blocks.
+                let is_there = self.has_block(block, used, self.rereads || was_left_out.has(*file))?;
+                Ok((!is_there).then_some(it))
+            });
+            let mut lacking: Vec<_> = lacking.filter_map(Result::transpose).collect::<Result<_>>()?;
+            let nodes = all.nodes(lacking.iter().map(|(_, (file, _))| *file)).context(Unreadable)?;
+            unnamed.extend(
+                nodes
+                    .iter()
+                    .filter(|(_, it)| it.counts.links == 0 && it.inode.core.is_unnamed())
+                    .map(|(file, _)| *file),
+            );
+            lacking.retain(|(_, (file, _))| nodes.get(file).is_some_and(|node| node.counts.links > 0));
+            let absent = lacking.par_iter().with_max_len(1).map(|(block, (file, used))| {
+                Ok((!self.copy_block(block, used)?).then_some((*file, block.name)))
             });
             let absent: BTreeSet<(Ino, _)> = absent.filter_map(Result::transpose).collect::<Result<_>>()?;
             // Most have only been freed. What tells is in rows that may be older than the chunk's.
@@ -183,6 +217,32 @@ impl Copier<'_> {
             }
         }
         Ok(lost)
+    }
+
+    fn has_block(&self, block: &Block, used: &[Range<u32>], rereads: bool) -> Result<bool> {
+        let (file, length) = (block_file(block), stored_bytes(block.size));
+        let is_there = self.folder.length(&file)? == Some(length)
+            && (!rereads || self.folder.read(&file)?.is_ok_and(|it| is_sound(block, used, &it)));
+        self.meter.advance(length * u64::from(is_there), false);
+        Ok(is_there)
+    }
+
+    /// False if neither the pool nor the folder has some of the bytes that are used.
+    fn copy_block(&self, block: &Block, used: &[Range<u32>]) -> Result<bool> {
+        let (file, length, all) = (block_file(block), stored_bytes(block.size), 0..block.size);
+        self.meter.await_turn(length);
+        let mut bytes = load(self.data, &block.name.object(), length)?;
+        if !is_sound(block, &[all], &bytes) {
+            // A damaged copy may have parts that the pool has lost, and that an older backup needs.
+            let copy = self.folder.read(&file)?.unwrap_or_default();
+            bytes = merge(block, &bytes, &copy).map_or(bytes, Into::into);
+            if !is_sound(block, used, &bytes) {
+                return Ok(false);
+            }
+        }
+        self.folder.write(&file, bytes)?;
+        self.meter.advance(length, true);
+        Ok(true)
     }
 }
 
@@ -203,29 +263,4 @@ fn surveys(rows: &Frozen, left_out: &LeftOut) -> Result<Vec<Survey>> {
 
 fn add_up(total: &mut BTreeMap<RankId, PackUse>, survey: Survey) {
     survey.packs.into_iter().for_each(|(rank, used)| total.entry(rank).or_default().add(used));
-}
-
-/// The wanted packs in which some live row of the piece cannot find its bytes. A pack has no digest but those of its entries.
-pub fn lost_packs(
-    rows: &Frozen,
-    piece: &[Keys],
-    ranks: &[RankImage],
-    packs: &SharedStore,
-    is_wanted: impl Fn(&String) -> bool,
-) -> Result<BTreeSet<String>> {
-    let (mut tails, mut lost) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-    rows.load(piece)?.visit_stored(|row| {
-        if let Some(tail) = row.tail.filter(|_| !row.is_hidden) {
-            tails.entry((row.rank, tail.pack)).or_default().push((tail, row.key.into()));
-        }
-    });
-    for ((rank, _), tails) in tails {
-        let image = of_rank(ranks, rank).context("a row is of no rank")?;
-        let (pack, mut is_whole) = (image.pack_of(tails[0].0), true);
-        if is_wanted(&pack) {
-            block_on(image.read_tails(packs.clone(), tails, |_, _, tail| is_whole &= tail.is_some()))?;
-        }
-        lost.extend((!is_whole).then_some(pack));
-    }
-    Ok(lost)
 }

@@ -1,11 +1,13 @@
-//! The files whose blocks a backup does without, since all their names are in trees that it was told to leave out.
+//! The files whose blocks a backup does without, since they are large, and all their names are in trees that it was told
+//! to leave out. A small file can have blocks too, as after a truncation. A file that has yet to get its first name, as
+//! from `O_TMPFILE`, is left out too.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use itertools::Itertools;
 use rankfs_namespace::rows::{Key, Table};
-use rankfs_proto::Ino;
+use rankfs_proto::{Ino, content::SMALL_FILE_BYTES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,10 +38,11 @@ impl LeftOut {
         rows.walk(tops.unique().collect(), |links| {
             let files = links.iter().filter(|link| !link.is_directory).map(|link| link.ino);
             let nodes = rows.nodes(files.clone())?;
-            for (ino, node) in files.filter_map(|ino| Some((ino, nodes.get(&ino)?))) {
+            let files = files.filter_map(|ino| Some((ino, nodes.get(&ino)?)));
+            for (ino, node) in files.filter(|(_, node)| node.inode.core.size > SMALL_FILE_BYTES.into()) {
                 let met = names_met.remove(&ino).unwrap_or_default() + 1;
                 match met == node.counts.links {
-                    true => *left_out.0.entry(ino.0 / WORD).or_default() |= 1 << (ino.0 % WORD),
+                    true => left_out.add(ino),
                     false => _ = names_met.insert(ino, met),
                 }
             }
@@ -50,7 +53,7 @@ impl LeftOut {
 
     pub fn of(folder: &Folder, catalog: &Catalog) -> Result<LeftOut> {
         let Some((_, hash)) = catalog.left_out else { return Ok(LeftOut::default()) };
-        Ok(postcard::from_bytes(&folder.read_object(&file_of(hash), hash)?)?)
+        Ok(postcard::from_bytes(&folder.need_object(&file_of(hash), hash)?)?)
     }
 
     /// Returns its hash.
@@ -58,6 +61,14 @@ impl LeftOut {
         let bytes = postcard::to_stdvec(self)?;
         let hash = xxh3_64(&bytes);
         folder.write(&file_of(hash), bytes.into()).map(|()| hash)
+    }
+
+    pub fn add(&mut self, file: Ino) {
+        *self.0.entry(file.0 / WORD).or_default() |= 1 << (file.0 % WORD);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn has(&self, file: Ino) -> bool {

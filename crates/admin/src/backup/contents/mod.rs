@@ -5,22 +5,22 @@
 
 pub mod copy;
 pub mod left_out;
+pub mod mender;
+pub mod needed;
 pub mod put_back;
 pub mod sweep;
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
-use rankfs_database::inspect::LoadedRange;
-use rankfs_namespace::audit::{BlocksInUse, UsedParts};
-use rankfs_proto::{BlockId, Ino, RankId, Timestamp, block::Block};
-use rankfs_store::{SharedStore, StoreError};
+use rankfs_proto::{BlockId, Timestamp, block::Block};
+use rankfs_store::{SharedStore, StoreError, read_around};
 use serde::{Deserialize, Serialize};
 
-use super::{folder::Folder, medium::as_store};
+use super::folder::Folder;
 
 /// The folder that has them all. No earlier release backs up to a place that has this name.
 pub const CONTENTS: &str = "contents";
@@ -68,41 +68,18 @@ pub fn is_encrypted(file: &str) -> bool {
 
 /// Under the names that they have in the data pool.
 pub fn packs_as_store(folder: &Folder, packs: BTreeMap<String, u64>) -> SharedStore {
-    let medium = folder.medium.clone();
-    as_store(move |pack, range| {
-        medium.read(&pack_file(pack, *packs.get(pack).ok_or(io::ErrorKind::NotFound)?), range)
-    })
+    folder.as_store_of(move |pack| packs.get(pack).map(|&hash| pack_file(pack, hash)))
 }
 
-/// Blocks, each with its file and the ranges of it that the file uses.
-#[derive(Default)]
-pub struct Blocks(pub BTreeMap<Block, (Ino, Vec<Range<u32>>)>);
-
-impl Blocks {
-    /// Those that files with a name need. The rows must be all that those files have.
-    pub fn needed_by(rows: &LoadedRange) -> Blocks {
-        let (mut blocks, mut in_use) = (Blocks::default(), BTreeMap::<RankId, BlocksInUse>::new());
-        rows.visit(|rank, key, value| blocks.add(in_use.entry(rank).or_default().see(key, value)));
-        blocks
-    }
-
-    fn add(&mut self, found: Option<(Ino, UsedParts)>) {
-        let Some((file, parts)) = found else { return };
-        for (block, ranges) in parts {
-            self.0.entry(Block { resent: false, ..block }).or_insert((file, Vec::new())).1.extend(ranges);
-        }
-    }
-}
-
-/// None if the pool has answered that it lacks the object, or cannot read it. With the length, the buffer needs no shrinking,
-/// which would copy it.
-fn load(pool: &SharedStore, object: &str, length: u64) -> Result<Option<Bytes>> {
+/// All that can be read of an object, with zeros for the rest. It is empty if the pool has answered that it has none of it.
+/// With the length, the buffer needs no shrinking, which would copy it.
+fn load(pool: &SharedStore, object: &str, length: u64) -> Result<Bytes> {
     let mut tries = 1;
     loop {
-        match block_on(pool.read(object, 0, length as usize)) {
-            Ok(bytes) => return Ok(Some(bytes)),
-            Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(None),
-            Err(StoreError::Unknown(_)) if tries < TRIES => std::thread::sleep(BETWEEN_TRIES),
+        match block_on(read_around(0, length as usize, |offset, length| pool.read(object, offset, length))) {
+            Ok(bytes) => return Ok(bytes),
+            Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(Bytes::new()),
+            Err(StoreError::Unknown(_)) if tries < TRIES => block_on(pool.pause(BETWEEN_TRIES)),
             Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot read {object}"))),
         }
         tries += 1;

@@ -1,7 +1,7 @@
 //! Gives the data pool the blocks and packs of a backup that it lacks, or has damaged. That harms no file system which
 //! lives there, so it comes before a restore has erased anything.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -10,88 +10,116 @@ use itertools::Itertools;
 use rankfs_blocks::{is_sound, stored_bytes};
 use rankfs_database::inspect::RankImage;
 use rankfs_namespace::rows::Table;
-use rankfs_proto::block::Block;
-use rankfs_store::{SharedStore, StoreError, create_exactly};
+use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Blocks, Catalog, PIECES_AT_ONCE, block_file, left_out::LeftOut, load, pack_file};
+use super::{
+    Catalog,
+    left_out::LeftOut,
+    load,
+    mender::Mender,
+    needed::{bytes_needed, damaged_packs, each_needed},
+    pack_file,
+};
 use crate::{
-    backup::{folder::Folder, meter::Meter},
-    frozen::{Frozen, whole},
+    backup::{folder::Folder, meter::Meter, room},
+    frozen::{Frozen, everything, whole},
 };
 
-/// Returns the objects that are needed, and that neither has whole.
-pub fn put_back(
-    folder: &Folder,
-    ranks: &[RankImage],
-    (catalog, left_out): (&Catalog, &LeftOut),
-    data: &SharedStore,
-) -> Result<BTreeSet<String>> {
-    let (rows, meter) = (Frozen::open(ranks, &folder.as_store())?, Meter::new("contents", None));
-    let mend = |object: String, length: u64, file: String, is_whole: &dyn Fn(&Bytes) -> bool| {
-        meter.advance(length, true);
-        let present = load(data, &object, length)?;
-        if present.as_ref().is_some_and(is_whole) {
-            return Ok(None);
-        }
-        let copy = folder.read(&file).ok();
-        let is_mended = copy.as_ref().is_some_and(is_whole);
-        // What is sound in a damaged copy is better than nothing.
-        if let Some(copy) = copy.filter(|_| is_mended || present.is_none()) {
-            let written = async {
-                if data.guard(&object).await != Err(StoreError::Missing) {
-                    data.delete(&object).await?;
-                }
-                create_exactly(data, &object, 0, copy).await
-            };
-            block_on(written).with_context(|| format!("cannot write {object} to the data pool"))?;
-        }
-        anyhow::Ok((!is_mended).then_some(object))
-    };
-    let packs = ranks.iter().flat_map(RankImage::packs).collect_vec();
-    meter.expect(
-        packs.iter().map(|(_, length)| u64::from(*length)).sum::<u64>() + bytes_needed(&rows, left_out)?,
-    );
-    let lost = packs.into_par_iter().with_max_len(1).map(|(pack, length)| {
-        let Some(&hash) = catalog.packs.get(&pack) else { return Ok(None) };
-        // In a backup that has lost something, a pack may have been damaged before it was copied.
-        if catalog.lost > 0 && load(data, &pack, 1)?.is_some() {
-            return Ok(None);
-        }
-        mend(pack.clone(), length.into(), pack_file(&pack, hash), &|bytes| xxh3_64(bytes) == hash)
-    });
-    let mut lost: BTreeSet<_> = lost.filter_map(Result::transpose).collect::<Result<_>>()?;
-    lost.extend(each_needed(&rows, left_out, |block, used| {
-        mend(block.name.object(), stored_bytes(block.size), block_file(block), &|bytes| {
-            is_sound(block, used, bytes)
-        })
-    })?);
-    Ok(lost)
+pub struct PutBack<'a> {
+    pub folder: &'a Folder,
+    pub ranks: &'a [RankImage],
+    pub catalog: &'a Catalog,
+    pub left_out: &'a LeftOut,
+    /// It must spare the reserve.
+    pub data: &'a SharedStore,
+    /// It is told before a block is written, or else this rank's pack of that name.
+    pub before_writing: &'a (dyn Fn(Option<(&RankImage, &str)>) -> Result<()> + Sync),
 }
 
-pub fn bytes_needed(rows: &Frozen, left_out: &LeftOut) -> Result<u64> {
-    let pieces = rows.map([whole(Table::Inodes)], |rows| {
-        let blocks = Blocks::needed_by(rows).0.into_iter().filter(|(_, (file, _))| !left_out.has(*file));
-        Ok(blocks.map(|(block, _)| stored_bytes(block.size)).sum::<u64>())
-    })?;
-    Ok(pieces.into_iter().sum())
-}
+impl PutBack<'_> {
+    /// Returns the objects of which files need bytes that neither the pool nor the backup has.
+    pub fn run(&self) -> Result<BTreeSet<String>> {
+        let (rows, meter) =
+            (Frozen::open(self.ranks, &self.folder.as_store())?, Meter::new("contents", None));
+        let pack_bytes: u64 = self.packs().iter().map(|(_, _, length)| length).sum();
+        let bytes = pack_bytes + bytes_needed(&rows, self.left_out)?;
+        room::ensure(self.data, "the data pool", bytes, || self.missing_bytes(&rows))?;
+        meter.expect(bytes);
+        let mut mender = Mender::default();
+        mender.add(self.folder.clone(), [self.catalog].into_iter());
 
-/// Calls `work` on many threads, for each block that a backup must have, with the ranges of it that are used.
-pub fn each_needed<T: Send>(
-    rows: &Frozen,
-    left_out: &LeftOut,
-    work: impl Fn(&Block, &[Range<u32>]) -> Result<Option<T>> + Sync,
-) -> Result<Vec<T>> {
-    let mut results = Vec::new();
-    for pieces in rows.pieces([whole(Table::Inodes)]).chunks(PIECES_AT_ONCE) {
-        let blocks = pieces.par_iter().map(|piece| Ok(Blocks::needed_by(&rows.load(piece)?).0));
-        let blocks = blocks.collect::<Result<Vec<_>>>()?.into_iter().flatten();
-        let blocks = blocks.filter(|(_, (file, _))| !left_out.has(*file)).collect_vec();
-        let found =
-            blocks.par_iter().with_max_len(1).filter_map(|(block, (_, used))| work(block, used).transpose());
-        results.extend(found.collect::<Result<Vec<_>>>()?);
+        let mut lost = self.put_back_packs(&rows, &mender, &meter)?;
+        lost.extend(each_needed(&rows, [whole(Table::Inodes)], self.left_out, |block, used| {
+            let (object, length) = (block.name.object(), stored_bytes(block.size));
+            meter.advance(length, true);
+            let present = load(self.data, &object, length)?;
+            if is_sound(block, used, &present) {
+                return Ok(None);
+            }
+            let Some(better) = mender.better_block(block, &present)? else { return Ok(Some(object)) };
+            (self.before_writing)(None)?;
+            self.write(&object, better.clone())?;
+            Ok((!is_sound(block, used, &better)).then_some(object))
+        })?);
+        Ok(lost)
     }
-    Ok(results)
+
+    fn packs(&self) -> Vec<(&RankImage, String, u64)> {
+        let of = |image| RankImage::packs(image).map(move |(pack, length)| (image, pack, length.into()));
+        self.ranks.iter().flat_map(of).collect()
+    }
+
+    fn put_back_packs(&self, rows: &Frozen, mender: &Mender, meter: &Meter) -> Result<BTreeSet<String>> {
+        // In a backup that has lost nothing, a pack's hash stands for all the entries that it needs.
+        let doubtful = self.packs().into_par_iter().with_max_len(1).map(|(image, pack, length)| {
+            meter.advance(length, true);
+            let (mut present, hash) =
+                (load(self.data, &pack, length)?, self.catalog.packs.get(&pack).copied());
+            if let Some(hash) = hash.filter(|_| present.is_empty())
+                && let Ok(copy) = self.folder.read(&pack_file(&pack, hash))?
+            {
+                (self.before_writing)(Some((image, &pack)))?;
+                self.write(&pack, copy.clone())?;
+                present = copy;
+            }
+            Ok((self.catalog.lost > 0 || hash != Some(xxh3_64(&present))).then_some(pack))
+        });
+        let doubtful: BTreeSet<_> = doubtful.filter_map(Result::transpose).collect::<Result<_>>()?;
+        let pieces = if doubtful.is_empty() { Vec::new() } else { rows.pieces([everything()]) };
+        let lost = damaged_packs(
+            rows,
+            &pieces,
+            (self.ranks, self.data),
+            |it| doubtful.contains(it),
+            |packs, damaged| Ok(!mender.plan_entries(packs, damaged)?.is_empty()),
+        )?;
+        let mends = mender.take_planned().into_iter().collect_vec();
+        mends.par_iter().try_for_each(|(pack, mend)| mender.carry_out(self.data, pack, mend, 0))?;
+        Ok(lost.into_iter().collect())
+    }
+
+    fn missing_bytes(&self, rows: &Frozen) -> Result<u64> {
+        let if_missing = |object: &str, length: u64| match block_on(self.data.guard(object)) {
+            Err(StoreError::Missing) => Ok(Some(length)),
+            Ok(_) | Err(StoreError::Damaged(_)) => Ok(None),
+            Err(error) => Err(anyhow::Error::new(error)),
+        };
+        let packs = self
+            .packs()
+            .into_par_iter()
+            .filter_map(|(_, pack, length)| if_missing(&pack, length).transpose());
+        let blocks = each_needed(rows, [whole(Table::Inodes)], self.left_out, |block, _| {
+            if_missing(&block.name.object(), stored_bytes(block.size))
+        })?;
+        Ok(packs.sum::<Result<u64>>()? + blocks.iter().sum::<u64>())
+    }
+
+    fn write(&self, object: &str, bytes: Bytes) -> Result<()> {
+        block_on(async {
+            overwrite(self.data, object, version_if_any(self.data, object).await?, 0, bytes).await
+        })
+        .with_context(|| format!("cannot write {object} to the data pool"))
+    }
 }

@@ -35,7 +35,6 @@ pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<()> {
         let named = named.with_context(|| format!("cannot read {}", index.snapshot.name))?;
         blocks = named.into_iter().fold(blocks, Named::join);
     }
-    folder.ensure_it_has_only(backups)?;
     let is_unneeded = |file: &str| {
         let is_in = |kind| file[CONTENTS.len()..].starts_with(kind);
         match block_in(file) {
@@ -43,5 +42,5 @@ pub fn sweep(folder: &Folder, backups: &[Backup]) -> Result<()> {
             None => (is_in("/packs/rank.") || is_in("/left-out/")) && !others.contains(file),
         }
     };
-    Ok(folder.medium.remove_below(CONTENTS, &is_unneeded)?)
+    folder.remove_contents(backups, &is_unneeded)
 }

@@ -4,11 +4,13 @@ use std::{
     env,
     io::{self, ErrorKind},
     ops::Range,
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use jiff::{Timestamp, fmt::rfc2822::DateTimeParser};
+use parking_lot::Mutex;
 use rusty_s3::{Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
 use ureq::{
     Agent,
@@ -18,19 +20,34 @@ use ureq::{
 
 use super::WHOLE;
 
-const TRIES: u32 = 6;
-/// It doubles, so a request outlasts half a minute without its server.
+/// A request is sent again until its server has failed it for so long.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// It doubles.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const SILENCE_PATIENCE: Duration = Duration::from_secs(60);
+const SILENCE_PATIENCE: Duration = Duration::from_secs(20);
 const SIGNED_FOR: Duration = Duration::from_secs(3600);
 const IDLE_CONNECTIONS: usize = 64;
 
+type Answer = Response<Vec<u8>>;
 type Sent = Result<Response<ureq::Body>, ureq::Error>;
 
 pub struct Bucket {
     bucket: rusty_s3::Bucket,
     credentials: Credentials,
     agent: Agent,
+    /// The date in the last answer, and when that came.
+    clock: Mutex<(Timestamp, Instant)>,
+    /// Why a request has been given up. Later ones then fail at once.
+    outage: OnceLock<String>,
+}
+
+/// When a request must have reached the server, which refuses it afterwards. It is asked for anew for each try.
+pub trait Expiry {
+    /// A time by the server's clock, and how long after that.
+    fn next(&self) -> io::Result<(Timestamp, Duration)>;
+
+    /// A try has had no answer, so it may yet be carried out.
+    fn note_unanswered(&self);
 }
 
 impl Bucket {
@@ -53,6 +70,7 @@ impl Bucket {
         let config = Agent::config_builder()
             .tls_config(tls.build())
             .http_status_as_error(false)
+            .proxy(None)
             .max_redirects(0)
             .max_idle_connections(IDLE_CONNECTIONS)
             .max_idle_connections_per_host(IDLE_CONNECTIONS)
@@ -65,7 +83,15 @@ impl Bucket {
             credentials: Credentials::from_env()
                 .context("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")?,
             agent: config.build().new_agent(),
+            clock: Mutex::new((Timestamp::now(), Instant::now())),
+            outage: OnceLock::new(),
         })
+    }
+
+    /// The server's clock shows at least this.
+    pub fn now(&self) -> Timestamp {
+        let (date, came) = *self.clock.lock();
+        date + came.elapsed()
     }
 
     /// Fewer bytes, or none, at the object's end.
@@ -76,7 +102,7 @@ impl Bucket {
         } else {
             range.end.max(range.start + 1).saturating_sub(1).to_string()
         };
-        let answer = persist(|| match range == WHOLE {
+        let answer = self.persist(|| match range == WHOLE {
             true => self.agent.get(url.as_str()).call(),
             false => self
                 .agent
@@ -87,6 +113,10 @@ impl Bucket {
         let mut bytes = match answer.status() {
             StatusCode::RANGE_NOT_SATISFIABLE => Vec::new(),
             StatusCode::OK if range.start > 0 => return Err(io::Error::other("the server ignores ranges")),
+            // A balancer that has lost its servers may say this of every path.
+            StatusCode::NOT_FOUND if code_in(&answer).is_empty() => {
+                return Err(io::Error::other("the answer is 404, but not an S3 server's"));
+            }
             _ => succeeded(answer)?.into_body(),
         };
         bytes.truncate((range.end - range.start).try_into().unwrap_or(usize::MAX));
@@ -95,7 +125,7 @@ impl Bucket {
 
     pub fn length(&self, key: &str) -> io::Result<Option<u64>> {
         let url = self.bucket.head_object(Some(&self.credentials), key).sign(SIGNED_FOR);
-        match succeeded(persist(|| self.agent.head(url.as_str()).call())?) {
+        match succeeded(self.persist(|| self.agent.head(url.as_str()).call())?) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             found => {
                 let length = found?
@@ -109,23 +139,63 @@ impl Bucket {
 
     pub fn put(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
         let url = self.bucket.put_object(Some(&self.credentials), key).sign(SIGNED_FOR);
-        succeeded(persist(|| self.agent.put(url.as_str()).send(bytes))?).map(drop)
+        succeeded(self.persist(|| self.agent.put(url.as_str()).send(bytes))?).map(drop)
     }
 
     /// It does nothing if the object exists.
     pub fn put_if_absent(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
         let url = self.bucket.put_object(Some(&self.credentials), key).sign(SIGNED_FOR);
-        let answer = persist(|| self.agent.put(url.as_str()).header(header::IF_NONE_MATCH, "*").send(bytes))?;
+        let answer =
+            self.persist(|| self.agent.put(url.as_str()).header(header::IF_NONE_MATCH, "*").send(bytes))?;
         match answer.status() {
             StatusCode::PRECONDITION_FAILED | StatusCode::CONFLICT => Ok(()),
             _ => succeeded(answer).map(drop),
         }
     }
 
-    pub fn delete(&self, key: &str) -> io::Result<()> {
-        let url = self.bucket.delete_object(Some(&self.credentials), key).sign(SIGNED_FOR);
-        let answer = persist(|| self.agent.delete(url.as_str()).call())?;
+    pub fn put_within(&self, expiry: &dyn Expiry, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let action = self.bucket.put_object(Some(&self.credentials), key);
+        let answer = self.send_within(expiry, |from, length| {
+            self.agent.put(action.sign_with_time(length, &from).as_str()).send(bytes)
+        });
+        succeeded(answer?).map(drop)
+    }
+
+    pub fn delete_within(&self, expiry: &dyn Expiry, key: &str) -> io::Result<()> {
+        let action = self.bucket.delete_object(Some(&self.credentials), key);
+        let answer = self.send_within(expiry, |from, length| {
+            self.agent.delete(action.sign_with_time(length, &from).as_str()).call()
+        })?;
         if answer.status() == StatusCode::NOT_FOUND { Ok(()) } else { succeeded(answer).map(drop) }
+    }
+
+    fn send_within(
+        &self,
+        expiry: &dyn Expiry,
+        send: impl Fn(Timestamp, Duration) -> Sent,
+    ) -> io::Result<Answer> {
+        self.until_answered(|| {
+            let (from, length) = expiry.next()?;
+            let answer = self.whole(send(from, length));
+            if may_pass(&answer) {
+                expiry.note_unanswered();
+            }
+            // This process may have been paused after it had signed.
+            let has_expired = answer.as_ref().is_ok_and(|it| it.status() == StatusCode::FORBIDDEN)
+                && self.now() + FIRST_PAUSE >= from + length;
+            Ok((may_pass(&answer) || has_expired, answer))
+        })
+    }
+
+    /// The keys and the folders that are directly below a prefix, without that.
+    pub fn names(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        self.list(prefix, false, |page| {
+            let inside = page.iter().filter_map(|key| key.strip_prefix(prefix));
+            names.extend(inside.filter(|it| !it.is_empty()).map(|it| it.trim_end_matches('/').to_owned()));
+            Ok(())
+        })?;
+        Ok(names)
     }
 
     /// Visits the keys, a page at a time. Unless it goes `deep`, it has each folder in place of what is in that.
@@ -142,7 +212,7 @@ impl Bucket {
         }
         loop {
             let url = listing.sign(SIGNED_FOR);
-            let text = succeeded(persist(|| self.agent.get(url.as_str()).call())?)?.into_body();
+            let text = succeeded(self.persist(|| self.agent.get(url.as_str()).call())?)?.into_body();
             let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&text));
             let page =
                 page.map_err(|why| io::Error::other(format!("the server's listing makes no sense: {why}")))?;
@@ -152,37 +222,80 @@ impl Bucket {
             listing.with_continuation_token(token);
         }
     }
-}
 
-/// Sends a request until it gets a whole answer that is not the server's own failure.
-fn persist(send: impl Fn() -> Sent) -> io::Result<Response<Vec<u8>>> {
-    let (mut tries, mut pause) = (1, FIRST_PAUSE);
-    loop {
-        let answer = send().and_then(|answer| {
-            let (head, body) = answer.into_parts();
-            Ok(Response::from_parts(head, body.into_with_config().limit(u64::MAX).read_to_vec()?))
-        });
-        let may_pass = match &answer {
-            Ok(answer) => matches!(answer.status().as_u16(), 429 | 500 | 502 | 503 | 504),
-            Err(ureq::Error::Io(error)) => error.kind() != ErrorKind::InvalidData,
-            Err(error) => !matches!(error, ureq::Error::Tls(_) | ureq::Error::Rustls(_)),
-        };
-        if !may_pass || tries == TRIES {
-            return answer.map_err(|why| io::Error::other(format!("cannot talk to the S3 server: {why}")));
+    /// Sends a request until it gets a whole answer that is not the server's own failure.
+    fn persist(&self, send: impl Fn() -> Sent) -> io::Result<Answer> {
+        self.until_answered(|| {
+            let answer = self.whole(send());
+            Ok((may_pass(&answer), answer))
+        })
+    }
+
+    /// `attempt` says whether another try may do better.
+    fn until_answered(
+        &self,
+        attempt: impl Fn() -> io::Result<(bool, Result<Answer, ureq::Error>)>,
+    ) -> io::Result<Answer> {
+        let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
+        loop {
+            if let Some(outage) = self.outage.get() {
+                return Err(io::Error::other(outage.clone()));
+            }
+            let began = Instant::now();
+            let (may_pass, answer) = attempt()?;
+            let answer =
+                answer.map_err(|why| io::Error::other(format!("cannot talk to the S3 server: {why}")));
+            if !may_pass {
+                return answer;
+            }
+            // A long transfer was making progress for most of its time.
+            waited += began.elapsed().min(SILENCE_PATIENCE);
+            if waited < PATIENCE {
+                std::thread::sleep(pause);
+                (waited, pause) = (waited + pause, pause * 2);
+            } else if let Err(error) = answer.and_then(succeeded) {
+                _ = self.outage.set(error.to_string());
+            }
         }
-        std::thread::sleep(pause);
-        (tries, pause) = (tries + 1, pause * 2);
+    }
+
+    fn whole(&self, sent: Sent) -> Result<Answer, ureq::Error> {
+        let (head, body) = sent?.into_parts();
+        if let Some(Ok(date)) =
+            head.headers.get(header::DATE).map(|it| DateTimeParser::new().parse_timestamp(it))
+        {
+            *self.clock.lock() = (date, Instant::now());
+        }
+        Ok(Response::from_parts(head, body.into_with_config().limit(u64::MAX).read_to_vec()?))
     }
 }
 
-fn succeeded(answer: Response<Vec<u8>>) -> io::Result<Response<Vec<u8>>> {
+fn may_pass(answer: &Result<Answer, ureq::Error>) -> bool {
+    match answer {
+        Ok(answer) => {
+            matches!(answer.status().as_u16(), 408 | 429 | 500 | 502 | 503 | 504)
+                || answer.status() == StatusCode::BAD_REQUEST && code_in(answer) == "RequestTimeout"
+        }
+        Err(ureq::Error::Io(error)) => error.kind() != ErrorKind::InvalidData,
+        Err(error) => !matches!(error, ureq::Error::Tls(_) | ureq::Error::Rustls(_)),
+    }
+}
+
+/// S3's word for an error. It is empty if the answer has none.
+fn code_in(answer: &Answer) -> String {
+    let text = String::from_utf8_lossy(answer.body());
+    text.split_once("<Code>")
+        .and_then(|(_, rest)| rest.split_once('<'))
+        .map_or("", |(code, _)| code)
+        .to_owned()
+}
+
+fn succeeded(answer: Answer) -> io::Result<Answer> {
     if answer.status().is_success() {
         return Ok(answer);
     }
-    let text = String::from_utf8_lossy(answer.body());
-    let code =
-        text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
-    let kind = match (answer.status(), code) {
+    let code = code_in(&answer);
+    let kind = match (answer.status(), &*code) {
         (StatusCode::NOT_FOUND, "" | "NoSuchKey") => ErrorKind::NotFound,
         (StatusCode::INSUFFICIENT_STORAGE, _) | (_, "QuotaExceeded") => ErrorKind::QuotaExceeded,
         _ => ErrorKind::Other,

@@ -1,9 +1,11 @@
 //! Where backups are kept: named files, each of which is written whole or not at all.
 
+mod answers;
 mod bucket;
 mod cipher;
 mod disk;
 mod s3;
+mod s3_lock;
 
 use std::{
     io,
@@ -21,6 +23,7 @@ use futures::{
 };
 use rankfs_store::{Guard, Pending, SharedStore, Space, Store, StoreError};
 
+pub use self::answers::{Answer, Answers, Lack};
 use self::{disk::Disk, s3::S3};
 use super::contents::CONTENTS;
 
@@ -101,7 +104,7 @@ pub trait Medium: Send + Sync {
     /// It differs in a copy.
     fn identity(&self) -> io::Result<u64>;
 
-    /// Fewer bytes, or none, at the file's end.
+    /// Fewer bytes, or none, at the file's end. Only [`Answers`] calls it.
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
     /// None if there is no such file. One that exists is durable after the next [`sync`](Self::sync).
@@ -123,21 +126,18 @@ pub trait Medium: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
-/// So that the code which reads tables, packs and blocks from a pool can read their copies. Reads block the thread.
-pub fn as_store(read: impl Fn(&str, Range<u64>) -> io::Result<Bytes> + Send + Sync + 'static) -> SharedStore {
+/// Reads block the thread.
+fn as_store(
+    read: impl Fn(&str, Range<u64>) -> Result<Bytes, StoreError> + Send + Sync + 'static,
+) -> SharedStore {
     Arc::new(OnlyReads(read))
 }
 
 struct OnlyReads<F>(F);
 
-impl<F: Fn(&str, Range<u64>) -> io::Result<Bytes> + Send + Sync + 'static> Store for OnlyReads<F> {
+impl<F: Fn(&str, Range<u64>) -> Result<Bytes, StoreError> + Send + Sync + 'static> Store for OnlyReads<F> {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        let read = self.0(name, offset..offset.saturating_add(length as u64));
-        ready(read.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => StoreError::Missing,
-            _ => StoreError::Unknown(format!("{name} in the backup: {error}")),
-        }))
-        .boxed()
+        ready(self.0(name, offset..offset.saturating_add(length as u64))).boxed()
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {

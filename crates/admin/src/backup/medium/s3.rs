@@ -1,38 +1,40 @@
 //! A folder in an S3 bucket. Blocks and packs are encrypted already, and all else is [encrypted here](super::cipher).
 //!
-//! S3 has no lock that ends with its holder, and one that ends by a clock would let a frozen backup go on deleting. So the
-//! lock is an object that names a local file, on which its holder keeps a real lock. Whoever has that one knows that the
-//! last holder is dead. Anybody else is refused. Readers take none: a deletion can only make them fail.
+//! A backup [locks](super::s3_lock) it. Readers do not: a deletion can only make them fail.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use rankfs_proto::control::RANK_OBJECTS;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{LOCK, Medium, WHOLE, bucket::Bucket, cipher::Cipher, disk::lock_alone};
+use super::{Medium, WHOLE, bucket::Bucket, cipher::Cipher, s3_lock::Lock};
 use crate::backup::contents::is_encrypted;
 
 /// It tells a wrong key from damage, and keeps a second key out.
-const KEY_CHECK: &str = "rankfs-backup.key-check";
+pub const KEY_CHECK: &str = "rankfs-backup.key-check";
+
+pub fn is_an_index(name: &str) -> bool {
+    name.starts_with("rankfs-backup.backup-")
+}
 
 pub struct S3 {
     path: PathBuf,
-    bucket: Bucket,
+    bucket: Arc<Bucket>,
     /// Empty, or with a slash at its end.
     prefix: String,
     key_file: PathBuf,
     /// None while nothing there is encrypted.
     cipher: Option<Cipher>,
-    /// The local file, and what the object says.
-    lock: Option<(File, String)>,
+    lock: Option<Lock>,
 }
 
 impl S3 {
@@ -50,7 +52,7 @@ impl S3 {
             .context("write s3://BUCKET/FOLDER, with only letters, digits and any of . _ - in the names")?;
         let mut s3 = S3 {
             path: format!("s3://{}", names.join("/")).into(),
-            bucket: Bucket::new(bucket)?,
+            bucket: Arc::new(Bucket::new(bucket)?),
             prefix: folders.iter().map(|name| format!("{name}/")).collect(),
             key_file: key_file.to_owned(),
             cipher: None,
@@ -61,7 +63,7 @@ impl S3 {
     }
 
     fn load_any_key(&mut self) -> Result<()> {
-        let is_encrypted = |name: &String| name == KEY_CHECK || name.starts_with("rankfs-backup.backup-");
+        let is_encrypted = |name: &String| name == KEY_CHECK || is_an_index(name);
         let Some(witness) = self.names()?.into_iter().filter(is_encrypted).max() else { return Ok(()) };
         self.cipher = Some(Cipher::load(&self.key_file)?);
         let read = self.read(&witness, WHOLE);
@@ -79,23 +81,7 @@ impl S3 {
         }
         let mut local = self.key_file.canonicalize()?.into_os_string();
         local.push(format!(".{:016x}.lock", self.identity()?));
-        let file = lock_alone(Path::new(&local))?;
-        let (host, machine) = (rustix::system::uname(), fs::read("/etc/machine-id").unwrap_or_default());
-        let (host, number) = (host.nodename().to_string_lossy(), xxh3_64(&machine) ^ file.metadata()?.ino());
-        let holder = format!("{host}, by {} ({number:x})", local.to_string_lossy());
-        let found = match self.bucket.get(&self.key(LOCK), WHOLE) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.bucket.put_if_absent(&self.key(LOCK), holder.as_bytes())?;
-                self.bucket.get(&self.key(LOCK), WHOLE)?
-            }
-            found => found?,
-        };
-        ensure!(
-            found == holder.as_bytes(),
-            "a backup on {} is using it, or was killed there. If you are sure that none runs, delete its object {LOCK}",
-            found.escape_ascii()
-        );
-        self.lock = Some((file, holder));
+        self.lock = Some(Lock::take(self.bucket.clone(), self.prefix.clone(), Path::new(&local))?);
         // Another may have come and gone since the first look.
         self.load_any_key()?;
         if self.cipher.is_none() {
@@ -109,6 +95,10 @@ impl S3 {
 
     fn key(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
+    }
+
+    fn lock(&self) -> io::Result<&Lock> {
+        self.lock.as_ref().ok_or(io::Error::other("it has been opened only to be read"))
     }
 
     fn cipher(&self) -> io::Result<&Cipher> {
@@ -139,9 +129,15 @@ impl Medium for S3 {
     }
 
     fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        match is_encrypted(name) {
-            true => self.bucket.put(&self.key(name), &bytes),
-            false => self.bucket.put(&self.key(name), &self.cipher()?.seal(name, &bytes)),
+        self.lock.iter().try_for_each(Lock::ensure_it_may_write)?;
+        if is_encrypted(name) {
+            return self.bucket.put(&self.key(name), &bytes);
+        }
+        let sealed = self.cipher()?.seal(name, &bytes);
+        // A table that lands late is the same as before, and on a slow link it may take longer than a lease.
+        match self.lock.as_ref().filter(|_| !name.starts_with(RANK_OBJECTS)) {
+            Some(lock) => lock.put(name, &sealed),
+            None => self.bucket.put(&self.key(name), &sealed),
         }
     }
 
@@ -151,44 +147,21 @@ impl Medium for S3 {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.bucket.delete(&self.key(name))
+        self.lock()?.delete(name)
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        self.bucket.list(&self.prefix, false, |page| {
-            let inside = page.iter().filter_map(|key| key.strip_prefix(&self.prefix));
-            names.extend(inside.filter(|it| !it.is_empty()).map(|it| it.trim_end_matches('/').to_owned()));
-            Ok(())
-        })?;
-        Ok(names)
+        self.bucket.names(&self.prefix)
     }
 
     fn remove_below(&self, folder: &str, choose: &(dyn Fn(&str) -> bool + Sync)) -> io::Result<()> {
         self.bucket.list(&self.key(&format!("{folder}/")), true, |page| {
-            let chosen =
-                Vec::from_iter(page.iter().filter(|key| key.strip_prefix(&self.prefix).is_some_and(choose)));
-            // Somebody may have taken the lock away, in the belief that this process was dead.
-            if !chosen.is_empty() {
-                self.sync()?;
-            }
-            chosen.par_iter().try_for_each(|key| self.bucket.delete(key))
+            let names = page.par_iter().filter_map(|key| key.strip_prefix(&self.prefix));
+            names.filter(|name| choose(name)).try_for_each(|name| self.remove(name))
         })
     }
 
     fn sync(&self) -> io::Result<()> {
-        match (self.bucket.get(&self.key(LOCK), WHOLE), &self.lock) {
-            (Ok(found), Some((_, holder))) if found == holder.as_bytes() => Ok(()),
-            (Err(error), _) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Err(io::Error::other("its lock has been taken away meanwhile")),
-        }
-    }
-}
-
-impl Drop for S3 {
-    fn drop(&mut self) {
-        if self.lock.is_some() && self.sync().is_ok() {
-            _ = self.remove(LOCK);
-        }
+        self.lock()?.renew().map(drop)
     }
 }
