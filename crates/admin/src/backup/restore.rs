@@ -46,7 +46,7 @@ pub enum Contents {
 }
 
 /// What becomes of the file system that the metadata pool has.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Present {
     Keep,
     Erase,

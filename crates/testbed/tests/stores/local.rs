@@ -15,6 +15,7 @@ use crate::{
 #[test]
 fn conforms() {
     finish(conformance::run(&LocalStore::open(tempdir().unwrap().path()).unwrap()));
+    finish(conformance::no_version_comes_twice(&LocalStore::open(tempdir().unwrap().path()).unwrap()));
 }
 
 /// With hundreds of threads, a server that was purging once took three gigabytes more than it used.

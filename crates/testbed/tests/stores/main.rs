@@ -16,6 +16,7 @@ use rankfs_store::{MemoryStore, conformance};
 #[test]
 fn memory_conforms() {
     block_on(conformance::run(&MemoryStore::new()));
+    block_on(conformance::no_version_comes_twice(&MemoryStore::new()));
 }
 
 /// Runs a future to its end, and fails the test if it hangs.

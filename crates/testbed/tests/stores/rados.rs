@@ -28,6 +28,7 @@ fn conforms_and_survives_faults() {
     let store = &*ceph.store_config().open_metadata().unwrap();
 
     finish(conformance::run(store));
+    finish(conformance::no_version_comes_twice(store));
     race_seals(&ceph.store_config(), 5);
     the_data_key_cannot_reach_the_metadata(ceph);
     a_missing_pool_is_named(ceph);

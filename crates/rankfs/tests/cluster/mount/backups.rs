@@ -9,7 +9,7 @@ use super::{Mounts, eventually};
 use crate::harness::{fails, succeeds};
 
 impl Mounts {
-    fn stop(&self) {
+    pub(super) fn stop(&self) {
         self.runtime.block_on(self.cluster.unmount_all()).unwrap();
         self.runtime.block_on(self.cluster.kill_all());
     }

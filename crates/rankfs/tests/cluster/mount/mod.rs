@@ -8,6 +8,7 @@ mod contents;
 mod differential;
 mod followers;
 mod imported;
+mod interruptions;
 mod jobs;
 mod links;
 mod locks;
