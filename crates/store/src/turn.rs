@@ -37,6 +37,7 @@ struct Shared {
     /// As this turn has left the label.
     held: Mutex<Option<(PoolState, Guard)>>,
     has_made_label: AtomicBool,
+    is_yet_to_be_taken: async_lock::Mutex<bool>,
     /// Why it may change nothing more.
     stopped: OnceLock<String>,
     /// Nobody else ever writes objects with this epoch.
@@ -50,6 +51,7 @@ impl Turn {
             metadata,
             held: Mutex::default(),
             has_made_label: AtomicBool::new(false),
+            is_yet_to_be_taken: false.into(),
             stopped: OnceLock::new(),
             own_epoch: OnceLock::new(),
         }))
@@ -60,35 +62,36 @@ impl Turn {
         Arc::new(Fenced { turn: self.clone(), store })
     }
 
-    /// For a restore or an undoing. An open pool is then `Preparing`, and one with no label is `Closed`.
-    pub async fn take_to_restore(&self) -> Result<PoolState, StoreError> {
-        self.take(|found| match found {
-            Some(PoolState::Open) => Some(PoolState::Preparing),
-            found => found.or(Some(PoolState::Closed)),
-        })
-        .await
+    /// For a repair, beside which the cluster may run. It takes the turn with its first write, unless somebody else has taken
+    /// that since now.
+    pub async fn take_at_the_first_write(&self) -> Result<(), StoreError> {
+        self.share_while_open().await?;
+        *self.0.is_yet_to_be_taken.lock().await = true;
+        Ok(())
     }
 
-    /// For a repair, beside which the cluster may run.
-    pub async fn take_while_open(&self) -> Result<(), StoreError> {
-        self.take(|found| found.filter(|&it| it == PoolState::Open)).await.map(drop)
-    }
-
-    /// Like that, but it writes nothing, and so ends nobody's turn.
+    /// It ends nobody's turn, but is ended like any.
     pub async fn share_while_open(&self) -> Result<(), StoreError> {
         let found = self.0.label.load(&self.0.metadata).await?;
         *self.0.held.lock() = Some(found.filter(|it| it.0 == PoolState::Open).ok_or_else(overtaken)?);
         Ok(())
     }
 
-    /// It tries once. A command that has stalled here must not take the turn from its rerun.
-    async fn take(
-        &self,
-        next: impl Fn(Option<PoolState>) -> Option<PoolState>,
-    ) -> Result<PoolState, StoreError> {
+    /// For a restore or an undoing. An open pool is then `Preparing`, and one with no label is `Closed`.
+    ///
+    /// It tries once, since a command that has stalled here must not take the turn from its rerun.
+    pub async fn take_to_restore(&self) -> Result<PoolState, StoreError> {
+        let found = self.0.label.load(&self.0.metadata).await?;
+        let state = match found {
+            Some((PoolState::Open, _)) => PoolState::Preparing,
+            Some((state, _)) => state,
+            None => PoolState::Closed,
+        };
+        self.take(found, state).await.map(|()| state)
+    }
+
+    async fn take(&self, found: Option<(PoolState, Guard)>, state: PoolState) -> Result<(), StoreError> {
         let Shared { label, metadata, held, has_made_label, .. } = &*self.0;
-        let found = label.load(metadata).await?;
-        let state = next(found.map(|(state, _)| state)).ok_or_else(overtaken)?;
         let (written, guard) = match found {
             Some((_, guard)) => (metadata.swap(LABEL, guard, label.saying(state)), after_a_swap(guard)),
             None => {
@@ -103,7 +106,7 @@ impl Turn {
             Err(error) => return Err(label.unusable(error)),
         }
         has_made_label.store(found.is_none(), Relaxed);
-        Ok(state)
+        Ok(())
     }
 
     /// It fails if the turn has been lost, as to a daemon that has started.
@@ -168,6 +171,13 @@ impl Turn {
 
     async fn ensure_held(&self) -> Result<(), StoreError> {
         self.ensure_answered()?;
+        let mut is_yet_to_be_taken = self.0.is_yet_to_be_taken.lock().await;
+        if *is_yet_to_be_taken {
+            let found = *self.0.held.lock();
+            self.take(found, PoolState::Open).await?;
+            *is_yet_to_be_taken = false;
+        }
+        drop(is_yet_to_be_taken);
         self.is_held().await?.then_some(()).ok_or_else(overtaken)
     }
 }
@@ -209,7 +219,10 @@ impl Fenced {
         let turn = self.turn.clone();
         Box::pin(async move {
             turn.ensure_held().await?;
-            write.await
+            match write.await {
+                Err(StoreError::Refused) => turn.ensure_held().await.and(Err(StoreError::Refused)),
+                written => written,
+            }
         })
     }
 }

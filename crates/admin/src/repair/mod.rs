@@ -119,9 +119,9 @@ impl Repair {
         Ok(Repair { turn, store, data, sparing_data, backups, look, now, aside, unopenable, unindexed })
     }
 
-    /// Comes before any change. It fences an earlier repair, and completes the step in which that was killed.
+    /// Comes before any change. It completes the step in which an earlier repair was killed.
     pub fn finish_an_earlier_one(&self) -> Result<()> {
-        block_on(self.turn.take_while_open())?;
+        block_on(self.turn.take_at_the_first_write())?;
         self.finish_replacements()?;
         let ranks = self.record()?.map.living().collect_vec();
         block_on(finish_interrupted(&self.store, &ranks))?;
