@@ -24,16 +24,16 @@ const MAX_USERS: usize = 64;
 pub type Links = fn(&Path, u64) -> Vec<PathBuf>;
 
 /// Runs an errand on a link to the file with this number on this device. None if no program has it where that is allowed.
-pub fn run_on_file_in_use(
+pub fn run_on_file_in_use<T>(
     (device, number): (&str, u64),
     links: Links,
-    errand: impl Fn(&Path) -> Result<i64>,
-) -> Option<Result<i64>> {
+    errand: impl Fn(&Path) -> Result<T>,
+) -> Option<Result<T>> {
     let run_in = |process: &PathBuf| {
         let files =
             links(process, number).into_iter().filter_map(|link| open_if_it_is(&link, device, number));
         let mut outcomes = files.map(|file| errand(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()));
-        outcomes.find(|outcome| *outcome != Err(Errno::ROFS))
+        outcomes.find(|outcome| !matches!(outcome, Err(Errno::ROFS)))
     };
     let users = USERS.lock().clone();
     users.iter().find_map(run_in).or_else(|| {

@@ -222,7 +222,7 @@ impl Kernel {
 
     /// For a notice that waits for our own answers. If the mount is killed meanwhile, only the helper can end that wait.
     fn waiting_notifier(&self) -> Option<Notifier> {
-        self.notifier.get().cloned().inspect(|_| self.helper.stand_by())
+        self.notifier.get().cloned()
     }
 
     /// Makes the kernel drop every answer about this inode's attributes that it has asked for and not yet taken

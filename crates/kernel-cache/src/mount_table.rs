@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::callers::mount_points::unescape;
 
-const TABLE: &str = "/proc/thread-self/mountinfo";
+pub(crate) const TABLE: &str = "/proc/thread-self/mountinfo";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -96,6 +96,8 @@ pub enum Error {
     RootCgroup(io::Error),
     #[error("cannot start the process that keeps the mount safe if this one dies: {0}")]
     Keeper(io::Error),
+    #[error("cannot start the mount's helper process: {0}")]
+    Helper(io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
     #[error(transparent)]
@@ -304,7 +306,7 @@ impl Estate {
     fn connect(&self, session: &Session, keeper: &Keeper) -> Result<(), Error> {
         let Intake { gate, readers } = self.shared.intake.get_or_init(|| Intake::of(session));
         self.shared.kernel.connect(gate.connection().notifier(), readers.clone());
-        self.shared.kernel.note_entry(&self.entry);
+        self.shared.kernel.start_helper(&self.entry).map_err(Error::Helper)?;
         let outlasting = self.tripwire.as_ref().map(Tripwire::files);
         keeper.hold(gate.connection().as_fd(), &self.entry, &self.baton, outlasting).map_err(Error::Keeper)
     }

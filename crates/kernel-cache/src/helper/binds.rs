@@ -13,13 +13,13 @@ use crate::mount_table::Mounted;
 static LAST: Mutex<Option<PathBuf>> = Mutex::new(None);
 
 /// None unless the errand succeeds where the last one did.
-pub(super) fn run_in_the_last(errand: impl Fn(&Path) -> Result<i64>) -> Option<i64> {
+pub(super) fn run_in_the_last<T>(errand: impl Fn(&Path) -> Result<T>) -> Option<T> {
     let last = LAST.lock().clone()?;
     errand(&last).inspect_err(|_| *LAST.lock() = None).ok()
 }
 
 /// None if no place leads to the file.
-pub(super) fn run_in_any(places: &[Mounted], errand: impl Fn(&Path) -> Result<i64>) -> Option<Result<i64>> {
+pub(super) fn run_in_any<T>(places: &[Mounted], errand: impl Fn(&Path) -> Result<T>) -> Option<Result<T>> {
     let (writable, others): (Vec<_>, Vec<_>) = places.iter().partition(|place| place.is_writable);
     let mut outcomes = writable.into_iter().chain(others).map(|place| (place, errand(&place.path)));
     let (place, outcome) = outcomes.find(|(_, outcome)| matches!(outcome, Ok(_) | Err(Errno::ROFS)))?;

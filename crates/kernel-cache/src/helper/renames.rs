@@ -1,10 +1,6 @@
 //! The helper's rename of an entry that has mounts on it.
 
-use std::{
-    ffi::OsStr,
-    os::{fd::AsRawFd, unix::ffi::OsStrExt},
-    path::Path,
-};
+use std::{os::fd::AsRawFd, path::Path};
 
 use nix::sched::{CloneFlags, unshare};
 use rustix::{
@@ -15,19 +11,19 @@ use rustix::{
 
 use crate::callers;
 
-/// `paths` has two, from `top`, with a zero byte between them. The thread must end afterwards.
-pub fn rename(top: &Path, device: &str, paths: &Path) -> Result<()> {
+/// The paths are from `top`. The thread must end afterwards.
+pub fn rename(top: &Path, device: &str, from: &Path, to: &Path) -> Result<()> {
     let flags = OFlags::PATH | OFlags::CLOEXEC;
     let top = open(top, flags, Mode::empty())?;
     // On any other file system it would be a real rename, and by root.
     callers::number_on(device, format!("/proc/self/fd/{}", top.as_raw_fd()).as_ref()).ok_or(Errno::XDEV)?;
-    let mut places = paths.as_os_str().as_bytes().split(|&byte| byte == 0).map(|path| {
-        let path = Path::new(".").join(OsStr::from_bytes(path));
+    let place_of = |path: &Path| {
+        let path = Path::new(".").join(path);
         let (dir, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
         let within = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
         openat2(&top, dir, flags, Mode::empty(), within).map(|dir| (dir, name.to_owned()))
-    });
-    let (from, to) = (places.next().ok_or(Errno::INVAL)??, places.next().ok_or(Errno::INVAL)??);
+    };
+    let (from, to) = (place_of(from)?, place_of(to)?);
     let rename = || renameat(&from.0, &from.1, &to.0, &to.1);
     match rename() {
         Err(Errno::BUSY) => leave_all_mounts().and_then(|()| rename()),

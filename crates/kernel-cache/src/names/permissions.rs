@@ -10,7 +10,10 @@
 //! - **A write.** Those can come without end, so the [`helper`](crate::helper) touches a file that is open.
 //! - **The notice before an [access list](super::acls).** Those pause while there is news, so they count as one late answer.
 
-use std::time::{Duration, Instant};
+use std::{
+    io::ErrorKind,
+    time::{Duration, Instant},
+};
 
 use rankfs_client::saving::{ages, is_default};
 use rankfs_fuse::INodeNo;
@@ -127,7 +130,11 @@ impl Kernel {
             known.permissions.told_others_at
         });
         // If the file's lock is held for that long, no write gets through to spoil this answer. But the doubt stays.
-        if doubt.is_some() && tokio::time::timeout(TOUCH_PATIENCE, self.helper.touch(id)).await.is_ok() {
+        // Nor does one on a read-only mount, where the touch gets as far as its look-up.
+        if doubt.is_some()
+            && let Some(touched) = self.helper.within(TOUCH_PATIENCE, self.helper.touch(id)).await
+            && touched.err().is_none_or(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
+        {
             self.inodes
                 .with(id, |known| _ = known.permissions.told_others_at.take_if(|at| Some(*at) == doubt));
         }

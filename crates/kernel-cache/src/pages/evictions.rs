@@ -11,7 +11,7 @@ use std::{
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{DROPS_WAIT_FOR_WRITE_BACKS, PageCache, Pages};
+use super::{PageCache, Pages};
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// A large mapping may stay for days, so the retries rest this many times as long as they take.
@@ -38,11 +38,8 @@ impl Pages {
             let Ok(are_resident) = kernel.helper.evict(id, &round.evicted, &round.looked_for).await else {
                 continue;
             };
-            // Before Linux 6.16 a page can go before its write-back, which needs the original, has been sent.
-            if *DROPS_WAIT_FOR_WRITE_BACKS || kernel.helper.fsync(id).await.is_ok() {
-                kernel.originals.table.lock().end_round(id, &round, &are_resident);
-                self.keep_within_bound();
-            }
+            kernel.originals.table.lock().end_round(id, &round, &are_resident);
+            self.keep_within_bound();
         }
     }
 }

@@ -6,7 +6,6 @@
 use std::{io, ops::Range, pin::pin, time::Duration};
 
 use rankfs_fuse::INodeNo;
-use tokio::time::timeout;
 
 use super::{DROPS_WAIT_FOR_WRITE_BACKS, Kernel, Result, fills::PATIENCE_WITH_A_LATE_HELPER};
 
@@ -57,9 +56,9 @@ impl Kernel {
         let mut errand = pin!(errand);
         loop {
             let (_, ended) = progress();
-            match timeout(patience, &mut errand).await {
-                Ok(Ok(())) => break,
-                Err(_) if progress().0 > ended => {}
+            match self.helper.within(patience, &mut errand).await {
+                Some(Ok(())) => break,
+                None if progress().0 > ended => {}
                 _ => break self.drop_all_pages(id).await?,
             }
         }

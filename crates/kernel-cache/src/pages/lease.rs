@@ -254,8 +254,9 @@ impl Pages {
     async fn outwait_guarded_append(&self) {
         if self.with(|state| state.lease.guards_appends) {
             self.with(|state| state.lease.is_fence_awaited = true);
+            let helper = &self.kernel().helper;
             tokio::select! {
-                _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)) => {}
+                _ = helper.within(RECALL_PATIENCE, helper.outwait(self.id)) => {}
                 () = self.until(|state| (!state.lease.guards_appends).then_some(())) => {}
             }
             self.with(|state| state.lease.is_fence_awaited = false);

@@ -157,7 +157,9 @@ impl Pages {
         loop {
             if self.with(|state| state.size.end < seen.size && state.needs_fence()) {
                 // The helper's request does it, with the file's lock held.
-                if let Some(Ok(())) = unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await {
+                if let Some(Ok(())) =
+                    self.unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await
+                {
                     return;
                 }
                 // Without the fence `least_at_lock` stays low, so a write at the old end still counts as a possible append.
@@ -173,14 +175,28 @@ impl Pages {
         self.raise_to(seen.size, true).await;
         if self.with(|state| state.size.most > seen.size)
             && self.true_size().await.is_ok_and(|size| self.with(|state| state.size.most > size))
-            && unless_locked_by(thread, self.touch()).await.is_none()
+            && self.unless_locked_by(thread, self.touch()).await.is_none()
         {
             // If this is late too, `most` stays high. A short fill or a seek then waits for the kernel's size by itself.
-            let lowered = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
+            let lowered = self.kernel().helper.within(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
             self.with(|state| {
-                let has_failed = matches!(lowered, Ok(Err(_))) && !state.size.is_lowered_by_look_ups;
-                state.size.late_lowerings += u64::from(lowered.is_err() || has_failed);
+                let has_failed = matches!(lowered, Some(Err(_))) && !state.size.is_lowered_by_look_ups;
+                state.size.late_lowerings += u64::from(lowered.is_none() || has_failed);
             });
+        }
+    }
+
+    /// Waits for an errand that needs the file's lock. None if it is late, or if the thread that waits for us has that lock, as one
+    /// does that seeks to the end.
+    async fn unless_locked_by<T>(&self, thread: u32, errand: impl Future<Output = T>) -> Option<T> {
+        let has_lock = async {
+            tokio::time::sleep(LOOK_AT_CALLER_AFTER).await;
+            callers::seeks(thread).await == Ok(true)
+        };
+        tokio::select! {
+            biased;
+            outcome = self.kernel().helper.within(PATIENCE_UNDER_A_LOCK, errand) => outcome,
+            true = has_lock => None,
         }
     }
 
@@ -213,11 +229,12 @@ impl Pages {
     /// none is on its way, so the helper makes one. If that is late, the bounds stay wide, and each write within them is
     /// treated as a possible append.
     pub async fn rule_out_ends_before(&self, size: u64) {
+        let helper = &self.kernel().helper;
         // Or an append by io_uring would leave a hole. A reader's renewal has seen to this.
         if self.with(|state| state.placing_writers > 0 && state.readers == 0 && state.size.most > size) {
-            _ = timeout(PATIENCE_UNDER_A_LOCK, self.touch()).await;
+            helper.within(PATIENCE_UNDER_A_LOCK, self.touch()).await;
         } else if self.with(|state| state.placing_writers > 0 && state.size.least_at_lock < size) {
-            _ = timeout(PATIENCE_UNDER_A_LOCK, self.kernel().helper.outwait(self.id)).await;
+            helper.within(PATIENCE_UNDER_A_LOCK, helper.outwait(self.id)).await;
         }
     }
 
@@ -733,20 +750,6 @@ impl Size {
             Some(Effect::Reaches(ends)) => *ends = size.min(*ends.start())..=*ends.end(),
             None => {}
         }
-    }
-}
-
-/// Waits for an errand that needs the file's lock. None if it is late, or if the thread that waits for us has that lock, as one
-/// does that seeks to the end.
-async fn unless_locked_by<T>(thread: u32, errand: impl Future<Output = T>) -> Option<T> {
-    let has_lock = async {
-        tokio::time::sleep(LOOK_AT_CALLER_AFTER).await;
-        callers::seeks(thread).await == Ok(true)
-    };
-    tokio::select! {
-        biased;
-        outcome = timeout(PATIENCE_UNDER_A_LOCK, errand) => outcome.ok(),
-        true = has_lock => None,
     }
 }
 

@@ -1,0 +1,131 @@
+"""The mount's helper is stuck, dead or short of threads."""
+
+import mmap
+import multiprocessing
+import os
+import signal
+import threading
+import time
+
+from library.commands import pinned
+from library.files import save
+from library.limits import mount_with_a_limit, room_for_tasks
+from library.mounts import children, helper_holder
+from library.processes import end, start, within
+from library.rig import MIB, become, case, create, on
+from library.servers import rank_1_stopped
+from library.waiting import soon
+
+# Beyond 256 MiB of pages that can be stored to, the mount has the oldest evicted.
+BEYOND_THE_BOUND = 280 * MIB
+
+
+def helpers(cluster, mount):
+    return children(cluster.mounts[mount].pid, "helper")
+
+
+def write_ones(path, size):
+    with open(path, "wb") as file:
+        file.writelines(b"\1" * min(MIB, size - at) for at in range(0, size, MIB))
+
+
+def opened_and_cut(node, other, name):
+    """Returns a descriptor whose size only the helper can lower, and a call that makes it do so."""
+    (other / name).write_bytes(b"x" * 60_000)
+    file = os.open(node / name, os.O_RDONLY)
+    assert os.pread(file, 60_000, 0) == b"x" * 60_000
+    return file, lambda: os.truncate(other / name, 5000)
+
+
+@case("B3100")
+def a_helper_that_takes_no_errands_holds_up_no_other_job(cluster, a, b):
+    """Every other page of a mapping is to be evicted, which makes an errand that is longer than a pipe or a socket holds."""
+    hold_helper, far, pages = helper_holder(cluster, a, seconds=600), 1 << 40, 14_000
+    write_ones(b / "table", BEYOND_THE_BOUND), os.truncate(b / "table", far + 2 * pages * mmap.PAGESIZE)
+    file = create(a / "table")
+    scattered = mmap.mmap(file, 0, offset=far)
+    scattered.madvise(mmap.MADV_RANDOM), scattered[:: 2 * mmap.PAGESIZE], hold_helper()
+    read = within(120, lambda: sum(len(os.pread(file, MIB, at)) for at in range(0, BEYOND_THE_BOUND, MIB)))
+    saved = within(30, lambda: save(a / "other") or "saved")
+    return (read, saved) == (BEYOND_THE_BOUND, "saved"), f"the job read {read}, and another's file was {saved}"
+
+
+@case("B3100")
+@on(lambda _: ["--standbys", 0])
+def evictions_at_a_silent_rank_take_few_threads_and_hold_up_no_other_errand(cluster, a, b):
+    """The files are mapped, so their evictions are tried again and again. Each has a store that its rank does not take."""
+    pinned(cluster, b, "far", 1), write_ones(b / "far/large", BEYOND_THE_BOUND)
+    [write_ones(b / f"far/{number}", 4096) for number in range(200)]
+    near, cut = opened_and_cut(a, b, "near")
+    has_read, may_store = multiprocessing.Event(), multiprocessing.Event()
+
+    def job():
+        mappings = [mmap.mmap(create(a / f"far/{name}"), 0) for name in [*range(200), "large"]]
+        [mapping[:: mmap.PAGESIZE] for mapping in mappings], has_read.set(), may_store.wait()
+        [mapping.write(b"2") for mapping in mappings], time.sleep(600)
+
+    def find_the_new_end():
+        cut()
+        return os.pread(near, 60_000, 0) == b"x" * 5000
+
+    mapper = start(job)
+    assert has_read.wait(300)
+    with rank_1_stopped(cluster):
+        may_store.set(), time.sleep(4)
+        threads = sum(len(os.listdir(f"/proc/{pid}/task")) for pid in helpers(cluster, a))
+        found = within(20, find_the_new_end)
+    end(mapper)
+    return threads < 100 and found is True, f"the helper had {threads} threads, and a read at rank 0 was right: {found}"
+
+
+@case("B3101")
+def no_read_shows_zeros_while_no_thread_can_start(cluster, _, b):
+    node, wrong = mount_with_a_limit(cluster, "c"), 0
+    for number in range(150):
+        file, cut = opened_and_cut(node, b, f"file{number}")
+        with room_for_tasks(cluster):
+            cut()
+            wrong += os.pread(file, 60_000, 0) != b"x" * 5000
+        os.close(file)
+    return not wrong, f"{wrong} of 150 reads were wrong"
+
+
+@case("B3101")
+def a_file_ends_where_it_was_cut_though_the_helper_is_dead_and_cannot_start(cluster, _, b):
+    """`sendfile` goes by the kernel's size, and would give zeros up to that."""
+    node = mount_with_a_limit(cluster, "c")
+    opened_and_cut(node, b, "first")[1]()
+    (file, cut), copy, sent = opened_and_cut(node, b, "second"), os.memfd_create("copy"), []
+    with room_for_tasks(cluster):
+        [os.kill(pid, signal.SIGKILL) for pid in helpers(cluster, node)]
+        assert soon(lambda: not helpers(cluster, node))
+        cut()
+        (sending := threading.Thread(target=lambda: sent.append(os.sendfile(copy, file, 0, 60_000)))).start()
+        sending.join(3)
+    sending.join(120)
+    return sent == [5000], f"of 5000 bytes it sent {sent}"
+
+
+@case("H3102")
+def a_new_mode_decides_while_no_thread_can_start(cluster, _, b):
+    """Two jobs keep writing to the file, and each write makes the kernel drop the attributes that it has asked for."""
+    node, (near, far), wrong = mount_with_a_limit(cluster, "c"), multiprocessing.Pipe(), 0
+    (b / "file").write_bytes(b"x" * 5000)
+
+    def writer():
+        file = os.open(node / "file", os.O_WRONLY)
+        while True:
+            os.pwrite(file, b"y", 10)
+
+    def stranger():
+        become(5001)
+        while far.recv():
+            far.send(os.access(node / "file", os.R_OK))
+
+    jobs = [start(writer), start(writer), start(stranger)]
+    with room_for_tasks(cluster):
+        for may_read in [False, True] * 30:
+            (b / "file").chmod(0o644 if may_read else 0o600), near.send(True)
+            wrong += not near.poll(120) or near.recv() != may_read
+    end(*jobs)
+    return not wrong, f"{wrong} of 60 answers were by the old mode"
