@@ -1,9 +1,10 @@
-"""A mount that is short of threads."""
+"""A mount that is short of threads, or has more pages than it keeps copies of in memory."""
 
 import contextlib
 import subprocess
 
 from library.mounts import mount_by
+from library.rig import MIB
 
 # Root has no limit on tasks, and not every machine lets a case make a cgroup. So this stands in for `pids.max`, in the mount and in
 # all that it starts. The file LIMIT has a byte for each task that may yet be started, and there is no limit without it.
@@ -44,3 +45,8 @@ def room_for_tasks(cluster, count=0):
         yield
     finally:
         limit.unlink()
+
+
+def write_ones(path, size):
+    with open(path, "wb") as file:
+        file.writelines(b"\1" * min(MIB, size - at) for at in range(0, size, MIB))

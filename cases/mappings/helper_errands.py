@@ -4,17 +4,16 @@ import mmap
 import multiprocessing
 import os
 import signal
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from library.commands import pinned
 from library.files import save
-from library.limits import mount_with_a_limit, room_for_tasks
+from library.limits import mount_with_a_limit, room_for_tasks, write_ones
 from library.mounts import children, helper_holder
 from library.processes import end, start, within
 from library.rig import MIB, become, case, create, on
 from library.servers import rank_1_stopped
-from library.waiting import soon
 
 # Beyond 256 MiB of pages that can be stored to, the mount has the oldest evicted.
 BEYOND_THE_BOUND = 280 * MIB
@@ -22,11 +21,6 @@ BEYOND_THE_BOUND = 280 * MIB
 
 def helpers(cluster, mount):
     return children(cluster.mounts[mount].pid, "helper")
-
-
-def write_ones(path, size):
-    with open(path, "wb") as file:
-        file.writelines(b"\1" * min(MIB, size - at) for at in range(0, size, MIB))
 
 
 def opened_and_cut(node, other, name):
@@ -37,7 +31,7 @@ def opened_and_cut(node, other, name):
     return file, lambda: os.truncate(other / name, 5000)
 
 
-@case("B3100")
+@case("G3100")
 def a_helper_that_takes_no_errands_holds_up_no_other_job(cluster, a, b):
     """Every other page of a mapping is to be evicted, which makes an errand that is longer than a pipe or a socket holds."""
     hold_helper, far, pages = helper_holder(cluster, a, seconds=600), 1 << 40, 14_000
@@ -46,11 +40,11 @@ def a_helper_that_takes_no_errands_holds_up_no_other_job(cluster, a, b):
     scattered = mmap.mmap(file, 0, offset=far)
     scattered.madvise(mmap.MADV_RANDOM), scattered[:: 2 * mmap.PAGESIZE], hold_helper()
     read = within(120, lambda: sum(len(os.pread(file, MIB, at)) for at in range(0, BEYOND_THE_BOUND, MIB)))
-    saved = within(30, lambda: save(a / "other") or "saved")
-    return (read, saved) == (BEYOND_THE_BOUND, "saved"), f"the job read {read}, and another's file was {saved}"
+    saved = within(30, save, a / "other")
+    return (read, saved) == (BEYOND_THE_BOUND, "worked"), f"the job read {read}, and another job's save {saved}"
 
 
-@case("B3100")
+@case("G3100")
 @on(lambda _: ["--standbys", 0])
 def evictions_at_a_silent_rank_take_few_threads_and_hold_up_no_other_errand(cluster, a, b):
     """The files are mapped, so their evictions are tried again and again. Each has a store that its rank does not take."""
@@ -78,51 +72,53 @@ def evictions_at_a_silent_rank_take_few_threads_and_hold_up_no_other_errand(clus
     return threads < 100 and found is True, f"the helper had {threads} threads, and a read at rank 0 was right: {found}"
 
 
+def keep_writing(path):
+    """Each write makes the kernel drop the attributes that it has asked for, and disbelieve a short read."""
+    file = os.open(path, os.O_WRONLY)
+    while True:
+        os.pwrite(file, b"x", 10)
+
+
+def cut_beside_a_writer(node, other, name):
+    file, cut = opened_and_cut(node, other, name)
+    writer = start(keep_writing, node / name)
+    time.sleep(0.05), cut()
+    read = os.pread(file, 60_000, 0)
+    end(writer), os.close(file)
+    return read == b"x" * 5000
+
+
 @case("B3101")
 def no_read_shows_zeros_while_no_thread_can_start(cluster, _, b):
-    node, wrong = mount_with_a_limit(cluster, "c"), 0
-    for number in range(150):
-        file, cut = opened_and_cut(node, b, f"file{number}")
-        with room_for_tasks(cluster):
-            cut()
-            wrong += os.pread(file, 60_000, 0) != b"x" * 5000
-        os.close(file)
-    return not wrong, f"{wrong} of 150 reads were wrong"
+    node = mount_with_a_limit(cluster, "c")
+    with room_for_tasks(cluster):
+        wrong = sum(not cut_beside_a_writer(node, b, f"file{number}") for number in range(30))
+    return not wrong, f"{wrong} of 30 reads were wrong"
 
 
 @case("B3101")
-def a_file_ends_where_it_was_cut_though_the_helper_is_dead_and_cannot_start(cluster, _, b):
-    """`sendfile` goes by the kernel's size, and would give zeros up to that."""
-    node = mount_with_a_limit(cluster, "c")
-    opened_and_cut(node, b, "first")[1]()
-    (file, cut), copy, sent = opened_and_cut(node, b, "second"), os.memfd_create("copy"), []
-    with room_for_tasks(cluster):
-        [os.kill(pid, signal.SIGKILL) for pid in helpers(cluster, node)]
-        assert soon(lambda: not helpers(cluster, node))
-        cut()
-        (sending := threading.Thread(target=lambda: sent.append(os.sendfile(copy, file, 0, 60_000)))).start()
-        sending.join(3)
-    sending.join(120)
-    return sent == [5000], f"of 5000 bytes it sent {sent}"
+def no_read_shows_zeros_while_the_helper_is_dead_and_cannot_start(cluster, _, b):
+    node, wrong = mount_with_a_limit(cluster, "c"), 0
+    for number in range(4):
+        with ThreadPoolExecutor() as pool, room_for_tasks(cluster):
+            [os.kill(pid, signal.SIGKILL) for pid in helpers(cluster, node)]
+            reading = pool.submit(cut_beside_a_writer, node, b, f"file{number}")
+            wait([reading], timeout=2)
+        wrong += not reading.result()
+    return not wrong, f"{wrong} of 4 reads were wrong"
 
 
 @case("H3102")
 def a_new_mode_decides_while_no_thread_can_start(cluster, _, b):
-    """Two jobs keep writing to the file, and each write makes the kernel drop the attributes that it has asked for."""
     node, (near, far), wrong = mount_with_a_limit(cluster, "c"), multiprocessing.Pipe(), 0
     (b / "file").write_bytes(b"x" * 5000)
-
-    def writer():
-        file = os.open(node / "file", os.O_WRONLY)
-        while True:
-            os.pwrite(file, b"y", 10)
 
     def stranger():
         become(5001)
         while far.recv():
             far.send(os.access(node / "file", os.R_OK))
 
-    jobs = [start(writer), start(writer), start(stranger)]
+    jobs = [start(keep_writing, node / "file"), start(keep_writing, node / "file"), start(stranger)]
     with room_for_tasks(cluster):
         for may_read in [False, True] * 30:
             (b / "file").chmod(0o644 if may_read else 0o600), near.send(True)

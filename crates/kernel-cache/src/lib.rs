@@ -33,6 +33,7 @@ pub mod pages;
 pub mod parts;
 pub mod readers;
 pub mod release;
+mod reserve;
 
 use std::{
     sync::{

@@ -105,8 +105,9 @@ pub enum HelperLookup {
 }
 
 impl Kernel {
-    /// Must be called before the first request is served.
+    /// With the threads for notices. It must be called before the first request is served.
     pub fn start_helper(self: &Arc<Self>, entry: &Mounted) -> io::Result<()> {
+        crate::reserve::start()?;
         let (helper, kernel) = (&self.helper, Arc::downgrade(self));
         let device = helper.device.get_or_init(|| entry.device()).clone();
         let rank_of = Box::new(move |id| Some(kernel.upgrade()?.handle(id).ok()?.rank));

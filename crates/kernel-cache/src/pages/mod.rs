@@ -152,7 +152,7 @@ type Undo = Box<dyn FnOnce(&Pages) + Send + Sync>;
 pub struct Opening {
     /// Its reads and writes go round the cache.
     pub is_direct: bool,
-    _guards: Vec<Guard>,
+    guards: Vec<Guard>,
 }
 
 impl PageCache {
@@ -219,7 +219,7 @@ impl Pages {
             }
             self.renew(thread).await?;
         }
-        opening._guards.extend(self.count_cached_writer(flags, opening.is_direct));
+        opening.guards.extend(self.count_cached_writer(flags, opening.is_direct));
         Ok(opening)
     }
 
@@ -235,14 +235,14 @@ impl Pages {
                 pages.release_lease_when_idle();
             });
         }
-        opening._guards.extend(self.count_cached_writer(flags, opening.is_direct));
+        opening.guards.extend(self.count_cached_writer(flags, opening.is_direct));
         opening
     }
 
     /// For one that a predecessor has made.
     pub fn resume_opening(&self, flags: i32, is_direct: bool) -> Opening {
         let mut opening = self.count_opening(flags, is_direct, false);
-        opening._guards.extend(self.count_cached_writer(flags, is_direct));
+        opening.guards.extend(self.count_cached_writer(flags, is_direct));
         opening
     }
 
@@ -283,7 +283,7 @@ impl Pages {
             let following = self.cache.runtime.spawn(self.clone().follow_size());
             guards.push(self.guard(move |_| following.abort()));
         }
-        Opening { is_direct, _guards: guards }
+        Opening { is_direct, guards }
     }
 
     fn count_cached_writer(&self, flags: i32, is_direct: bool) -> Option<Guard> {
@@ -431,7 +431,14 @@ impl State {
 impl Opening {
     /// For a file that cannot change, or has no contents.
     pub fn unwatched() -> Opening {
-        Opening { is_direct: false, _guards: Vec::new() }
+        Opening { is_direct: false, guards: Vec::new() }
+    }
+
+    /// Says whose it is, before its first request. Each user has a share of the room for originals.
+    pub fn note_user(&self, user: u32) {
+        if let Some(Guard { pages, .. }) = self.guards.first() {
+            pages.kernel().originals.table.lock().note_user(pages.id, user);
+        }
     }
 }
 

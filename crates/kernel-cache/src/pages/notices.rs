@@ -9,10 +9,13 @@ use std::{
 };
 
 use rankfs_fuse::{INodeNo, Notifier};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 
 use super::{Kernel, sweeps::ALL};
-use crate::callers;
+use crate::{
+    callers,
+    reserve::{self, Purpose},
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const LOOKS_AT_A_SLEEPER: u32 = 3;
@@ -21,7 +24,7 @@ const WATCHED_FOR: Duration = Duration::from_micros(300);
 
 /// It goes on if this is dropped.
 pub(super) struct Notice {
-    sending: JoinHandle<()>,
+    sending: oneshot::Receiver<()>,
     /// Once it has one.
     thread: Arc<OnceLock<u32>>,
     looks_asleep: u32,
@@ -31,7 +34,7 @@ impl Notice {
     /// Dirty pages are written back first.
     pub fn drop_pages(kernel: &Kernel, id: INodeNo, range: Range<u64>) -> Notice {
         let notifier = kernel.waiting_notifier();
-        Notice::send(move || {
+        Notice::send(id, move || {
             notifier.into_iter().for_each(|notifier| drop_pages(&notifier, id, range.clone()))
         })
     }
@@ -41,12 +44,12 @@ impl Notice {
     /// The kernel takes the size first, and then waits for the last page, which the fill that asks for this has often locked.
     pub async fn raise_size(kernel: &Kernel, id: INodeNo, size: u64) {
         let (notifier, began) = (kernel.waiting_notifier(), Instant::now());
-        let notice = Notice::send(move || {
+        let notice = Notice::send(id, move || {
             notifier.into_iter().for_each(|notifier| notifier.begin_to_store(id, size - 1))
         });
         while began.elapsed() < WATCHED_FOR {
             let waits = |&thread| callers::waits_for_a_page(thread) == Ok(true);
-            if notice.sending.is_finished() || notice.thread.get().is_some_and(waits) {
+            if !notice.sending.is_empty() || notice.thread.get().is_some_and(waits) {
                 return;
             }
             // The notice's thread may have been woken on this very core.
@@ -56,10 +59,10 @@ impl Notice {
         notice.done_or_blocked(|| false).await
     }
 
-    fn send(send: impl FnOnce() + Send + 'static) -> Notice {
+    fn send(id: INodeNo, send: impl FnOnce() + Send + 'static) -> Notice {
         let thread = Arc::new(OnceLock::new());
         let own_thread = thread.clone();
-        let sending = crate::readers::spawn_blocking(move || {
+        let sending = reserve::run(Purpose::Notice(id), move || {
             own_thread.get_or_init(|| rustix::thread::gettid().as_raw_pid() as u32);
             send();
         });

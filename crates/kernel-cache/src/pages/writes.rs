@@ -139,7 +139,7 @@ impl Pages {
                 // Until the call ends, a write-back of this page would put zeros beyond the old size.
                 self.raise_to(range.end, whole_pages(end..end + 1).start >= offset && end % page_bytes() > 0)
                     .await;
-                self.note_written(offset, bytes);
+                self.note_written(offset, bytes).await;
             }
             Placement::AtOffset => {
                 if has_pages {
@@ -212,15 +212,15 @@ impl Pages {
         let range = offset..offset + pages.len() as u64;
         let number = self.change(|state| state.writes.write_backs.begin(whole_pages(range.clone())));
         let _awaited = self.guard(move |pages| pages.change(|state| state.writes.write_backs.end(number)));
-        let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)?));
+        let mut committing = pin!(async { commit(self.stored_parts(offset, pages).await?).await });
         let committed = tokio::select! {
             biased;
             committed = &mut committing => committed,
             _slow = self.count_once_slow() => committing.await,
         };
-        // After an error the stores are held, and will land, or else their opening has failed for good. So a later store of
+        // After an error the stores are held, and will land, or else the caller reports them as lost. So a later store of
         // the old value must count as one.
-        self.note_written(offset, pages);
+        self.note_written(offset, pages).await;
         self.with(|state| state.writes.ended_write_backs += 1);
         committed?;
         self.kernel().write_the_rest_back(self.id, range).await;

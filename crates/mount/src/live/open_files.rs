@@ -77,6 +77,9 @@ impl OpenFiles {
     }
 
     fn group(&self, open: &Arc<OpenFile>) {
+        if open.may_store() {
+            open.pages.note_user(open.locking.opener_uid);
+        }
         let mut by_group = self.by_group.write();
         by_group.extend(first_groups(open).map(|group| (key(group, open), open.clone())));
         if open.is_renewed_by_locks() {

@@ -35,6 +35,7 @@ pub static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| release
 pub struct Originals {
     pub(super) table: Mutex<table::Originals>,
     pub spill: SpillFile,
+    turns_at_the_spill: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The write-backs in a row that have been of one page, each beyond the last.
@@ -56,7 +57,11 @@ impl Originals {
     }
 
     pub fn new(spill: SpillFile) -> Originals {
-        Originals { table: table::Originals::new(page_bytes() as usize, BOUNDS).into(), spill }
+        Originals {
+            table: table::Originals::new(page_bytes() as usize, BOUNDS).into(),
+            spill,
+            turns_at_the_spill: Arc::default(),
+        }
     }
 }
 
@@ -69,11 +74,29 @@ impl Pages {
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.
-    pub(super) fn note_written(&self, offset: u64, bytes: &Bytes) {
-        let Originals { table, spill } = &self.kernel().originals;
-        table.lock().amend(self.id, offset, bytes, spill);
+    pub(super) async fn note_written(&self, offset: u64, bytes: &Bytes) {
+        let (kernel, end) = (&self.cache.kernel, offset + bytes.len() as u64);
+        let filled_in_part =
+            [offset - offset % page_bytes()..offset, end..end.next_multiple_of(page_bytes())];
+        let amend = |table: &mut table::Originals, fetched: &_| table.amend(self.id, offset, bytes, fetched);
+        let unspilled = kernel.with_originals(self.id, &filled_in_part, amend).await;
         self.review_storing();
         self.keep_within_bound();
+        kernel.put_back(self.id, &unspilled).await;
+    }
+
+    /// The parts of a write-back that were stored to, counted from its start.
+    pub(super) async fn stored_parts(&self, offset: u64, bytes: &[u8]) -> Result<Vec<Range<usize>>> {
+        let (kernel, range) = (&self.cache.kernel, offset..offset + bytes.len() as u64);
+        let compare =
+            |table: &mut table::Originals, fetched: &_| table.differences(self.id, offset, bytes, fetched);
+        kernel.with_originals(self.id, &[range], compare).await.map_err(|error| {
+            tracing::error!(
+                "stores to {} are lost, as a page's copy cannot be read: {error}",
+                kernel.path(self.id)
+            );
+            Errno::Io
+        })
     }
 
     /// Before the kernel gets more pages.
@@ -90,7 +113,7 @@ impl Pages {
         // Each file by itself, and with nobody waiting, because its rank may be down.
         files.into_iter().for_each(|id| drop(self.cache.runtime.spawn(self.cache.of(id).evict())));
         if spills {
-            self.cache.runtime.spawn(spill::spill(self.cache.kernel.clone()));
+            self.cache.runtime.spawn(self.cache.kernel.clone().spill());
         }
     }
 }
@@ -124,15 +147,6 @@ impl Kernel {
         if self.may_have_stores(id) {
             self.helper.prepare_once().await;
         }
-    }
-
-    /// The parts of a write-back that were stored to, counted from its start.
-    pub(super) fn stored_parts(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Result<Vec<Range<usize>>> {
-        let parts = self.originals.table.lock().differences(id, offset, bytes, &self.originals.spill);
-        parts.map_err(|error| {
-            tracing::error!("stores to {} are lost, as a page's copy cannot be read: {error}", self.path(id));
-            Errno::Io
-        })
     }
 
     pub fn may_have_any_stores(&self) -> bool {

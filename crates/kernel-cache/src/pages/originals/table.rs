@@ -3,14 +3,16 @@
 //! An original is *young* at first. Beyond a bound the oldest become *old*: their pages are to be evicted, and they are forgotten
 //! once those have been seen to be gone. If old ones gather, as they do for a mapping, they are spilled. If that lags, jobs wait.
 //!
-//! The pages of one long request are kept together, as a [run](runs).
+//! The pages of one long request are kept together, as a [run](runs). What goes to the spill and comes back is in [`spilled`].
 
 mod runs;
+mod spilled;
 
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     io,
+    num::NonZeroU32,
     ops::Range,
     sync::Arc,
 };
@@ -19,6 +21,8 @@ use bytes::Bytes;
 use rankfs_fuse::INodeNo;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+
+pub use self::spilled::{Batch, Fetched, Spill};
 
 /// For each page that is to be evicted, this many of those that have stayed are looked for again.
 const LOOKS_PER_EVICTION: usize = 4;
@@ -29,18 +33,12 @@ const OVERHEAD: usize = 128;
 const WINDOW_PAGES: u64 = u64::BITS as u64;
 pub const MANY_PAGES: usize = 16;
 
-/// Where spilled originals are kept.
-pub trait Spill {
-    fn read(&self, at: u64, page: &mut [u8]) -> io::Result<()>;
-    fn write(&self, at: u64, pages: &[u8]) -> io::Result<()>;
-}
-
 /// In bytes of memory.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bounds {
     pub young: usize,
-    /// Old ones are spilled beyond this. Beyond twice as much their files' jobs wait, and beyond four times all do.
+    /// Old ones are spilled beyond this. Beyond twice as much their files' jobs wait, and beyond four times so do those jobs' users.
     pub old: usize,
     /// How much becomes old, or is spilled, at once.
     pub batch: usize,
@@ -94,6 +92,9 @@ struct Slots {
 struct Mappable {
     #[serde(skip)]
     openings: u32,
+    /// Who has opened it last.
+    #[serde(skip)]
+    user: u32,
     /// By page number.
     in_memory: BTreeMap<u64, Original>,
     /// By their first pages. Those are in no other place.
@@ -112,13 +113,16 @@ struct Mappable {
     is_evicting: bool,
 }
 
-/// A run of pages with a bit for each, so that a mapping of any size takes next to no memory once it is spilled.
+/// A run of pages with a bit for each, so that a mapping of any size takes little memory once it is spilled.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Window {
     old: u64,
     spilled: u64,
     slot: Option<u64>,
+    /// Of each page as it was last spilled. They stay in memory, since a disk that loses a write would lose its checksum too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    checksums: Vec<Option<NonZeroU32>>,
 }
 
 /// By window, a bit for each page.
@@ -139,15 +143,6 @@ pub struct Round {
     pub evicted: Vec<Range<u64>>,
     /// The kernel does not say when it has reclaimed a page.
     pub looked_for: Vec<Range<u64>>,
-}
-
-/// The spill's next work. There is one at a time.
-pub struct Batch {
-    /// To come first.
-    pub erased: Vec<Range<u64>>,
-    /// Each one's place, serial number and bytes, in order.
-    pages: Vec<(u64, u64, Arc<[u8]>)>,
-    page_bytes: u64,
 }
 
 impl Originals {
@@ -172,6 +167,10 @@ impl Originals {
         let file = self.files.entry(id).or_default();
         file.openings += 1;
         file.openings == 1
+    }
+
+    pub fn note_user(&mut self, id: INodeNo, user: u32) {
+        self.files.entry(id).and_modify(|file| file.user = user);
     }
 
     pub fn release(&mut self, id: INodeNo) {
@@ -219,8 +218,13 @@ impl Originals {
 
     /// Whether the kernel may be given more of this file's pages now.
     pub fn has_room_for(&self, id: INodeNo) -> bool {
-        let most = |file: &Mappable| self.bounds.old * if file.windows.is_empty() { 4 } else { 2 };
-        self.files.get(&id).is_none_or(|file| self.old.bytes <= most(file))
+        let Some(file) = self.files.get(&id) else { return true };
+        if !file.windows.is_empty() {
+            return self.old.bytes <= 2 * self.bounds.old;
+        }
+        // Or a job could map any amount, in files that are each too small to become old.
+        self.old.bytes <= 4 * self.bounds.old
+            || !self.files.values().any(|other| other.user == file.user && !other.windows.is_empty())
     }
 
     /// Whether so many bytes of this file may be kept as they are given. They should then have an allocation of their own.
@@ -239,22 +243,25 @@ impl Originals {
         }
     }
 
-    /// For bytes of the kernel's own pages that have been written to the file.
-    pub fn amend(&mut self, id: INodeNo, offset: u64, bytes: &Bytes, spill: &impl Spill) {
-        if self.files.contains_key(&id) {
-            let kept = self.keep_as_run(id, offset, bytes);
-            self.amend_pages(id, offset, &bytes[..kept.start], spill);
-            self.amend_pages(id, offset + kept.end as u64, &bytes[kept.end..], spill);
+    /// For bytes of the kernel's own pages that have been written to the file. `fetched` has the pages that they fill only in part.
+    /// Returns the pages whose originals have [come out of the spill](Self::batch_to_put_back).
+    pub fn amend(&mut self, id: INodeNo, offset: u64, bytes: &Bytes, fetched: &Fetched) -> Vec<u64> {
+        if !self.files.contains_key(&id) {
+            return Vec::new();
         }
+        let kept = self.keep_as_run(id, offset, bytes);
+        let rest = [(offset, &bytes[..kept.start]), (offset + kept.end as u64, &bytes[kept.end..])];
+        rest.into_iter().flat_map(|(offset, bytes)| self.amend_pages(id, offset, bytes, fetched)).collect()
     }
 
-    fn amend_pages(&mut self, id: INodeNo, offset: u64, bytes: &[u8], spill: &impl Spill) {
+    fn amend_pages(&mut self, id: INodeNo, offset: u64, bytes: &[u8], fetched: &Fetched) -> Vec<u64> {
+        let mut unspilled = Vec::new();
         for (number, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let page = if part.len() as u64 == self.page_bytes {
                 Cow::Borrowed(part)
             } else {
-                let mut page = match self.original(id, number, spill) {
-                    Ok(Some(original)) => original.into_owned(),
+                let mut page = match self.original(id, number, fetched) {
+                    Ok(Some(original)) => original.to_vec(),
                     // The kernel need not read a page that a write through its cache fills.
                     Ok(None) if skip == 0 => Vec::new(),
                     Ok(None) => continue,
@@ -267,13 +274,14 @@ impl Originals {
                 page[skip..skip + part.len()].copy_from_slice(part);
                 Cow::Owned(page)
             };
-            // A write-back cannot wait for room, so it must need none. Its page may just have been seen to be gone.
-            if self.place_of(id, number).is_some_and(|at| spill.write(at, &page).is_ok()) {
-                self.files.entry(id).and_modify(|file| _ = file.tried.remove(number));
+            if self.place_of(id, number).is_some() {
+                self.unspill(id, number, &page);
+                unspilled.push(number);
             } else {
                 self.keep(id, number, Some(&page));
             }
         }
+        unspilled
     }
 
     /// The parts of a write-back that were stored to, counted from its start. A page with no original differs all over.
@@ -282,13 +290,13 @@ impl Originals {
         id: INodeNo,
         offset: u64,
         bytes: &[u8],
-        spill: &impl Spill,
+        fetched: &Fetched,
     ) -> io::Result<Vec<Range<usize>>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
         for (number, skip, part) in by_page(self.page_bytes, offset, bytes) {
-            let original = self.original(id, number, spill)?;
+            let original = self.original(id, number, fetched)?;
             for (index, &byte) in (skip..).zip(part) {
-                if original.as_ref().is_none_or(|it| byte != it.get(index).copied().unwrap_or(0)) {
+                if original.is_none_or(|it| byte != it.get(index).copied().unwrap_or(0)) {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
                         _ => runs.push(at..at + 1),
@@ -300,24 +308,20 @@ impl Originals {
         Ok(runs)
     }
 
-    fn original(&self, id: INodeNo, number: u64, spill: &impl Spill) -> io::Result<Option<Cow<'_, [u8]>>> {
+    fn original<'a>(
+        &'a self,
+        id: INodeNo,
+        number: u64,
+        fetched: &'a Fetched,
+    ) -> io::Result<Option<&'a [u8]>> {
         if let Some(original) = self.files.get(&id).and_then(|file| file.in_memory.get(&number)) {
             let bytes = original.bytes.as_deref().ok_or(io::Error::other("it could not be read earlier"))?;
-            return Ok(Some(Cow::Borrowed(bytes)));
+            return Ok(Some(bytes));
         }
         if let Some(page) = self.page_in_run(id, number) {
-            return Ok(Some(Cow::Borrowed(page)));
+            return Ok(Some(page));
         }
-        let Some(at) = self.place_of(id, number) else { return Ok(None) };
-        let mut page = vec![0; self.page_bytes as usize];
-        spill.read(at, &mut page).map(|()| Some(Cow::Owned(page)))
-    }
-
-    /// None unless it has been spilled.
-    fn place_of(&self, id: INodeNo, number: u64) -> Option<u64> {
-        let window = self.files.get(&id)?.windows.get(&window_of(number))?;
-        let slot = window.slot.filter(|_| window.spilled & bit_of(number) != 0)?;
-        Some(place(slot, number, self.page_bytes))
+        self.place_of(id, number).map(|_| fetched.page(number)).transpose()
     }
 
     fn keep(&mut self, id: INodeNo, number: u64, page: Option<&[u8]>) {
@@ -397,74 +401,12 @@ impl Originals {
             self.forget_all(id, run[0]..run[run.len() - 1] + 1);
         }
     }
-
-    /// Says whether somebody must now begin to take [batches](Self::next_batch).
-    pub fn begin_spilling(&mut self) -> bool {
-        let has_work = self.old.bytes > self.bounds.old || !self.slots.used_up.is_empty();
-        has_work && !std::mem::replace(&mut self.is_spilling, true)
-    }
-
-    pub fn next_batch(&mut self) -> Option<Batch> {
-        let (mut pages, mut bytes, page_bytes) = (Vec::new(), 0, self.page_bytes);
-        let erased = std::mem::take(&mut self.slots.used_up);
-        self.slots.free.extend(&erased);
-        self.split_oldest_runs();
-        for &(id, number) in self.old.pages.values().take_while(|_| self.old.bytes > self.bounds.old) {
-            let file = self.files.get_mut(&id).expect("it has a page");
-            let Some(original) = file.in_memory.get(&number) else { break };
-            let Some(page) = original.bytes.clone() else { continue };
-            let window = file.windows.get_mut(&window_of(number)).expect("it is old");
-            let slot = *window.slot.get_or_insert_with(|| self.slots.take());
-            pages.push((place(slot, number, page_bytes), original.serial, page));
-            bytes += page_bytes as usize;
-            if bytes >= self.bounds.batch {
-                break;
-            }
-        }
-        pages.sort_unstable_by_key(|page| page.0);
-        self.is_spilling = !pages.is_empty() || !erased.is_empty();
-        let erased =
-            erased.into_iter().map(|slot| place(slot, 0, page_bytes)..place(slot + 1, 0, page_bytes));
-        self.is_spilling.then(|| Batch { erased: erased.collect(), pages, page_bytes })
-    }
-
-    /// Only for one that has been written whole. The originals that have changed meanwhile stay where they are.
-    pub fn note_spilled(&mut self, batch: &Batch) {
-        for (_, serial, _) in &batch.pages {
-            let Some(&(id, number)) = self.old.pages.get(serial) else { continue };
-            let file = self.files.get_mut(&id).expect("it has a page");
-            file.windows.get_mut(&window_of(number)).expect("it is old").spilled |= bit_of(number);
-            file.in_memory.remove(&number).inspect(|original| self.dequeue(original));
-        }
-    }
-}
-
-impl Batch {
-    pub fn write_to(&self, spill: &impl Spill) -> io::Result<()> {
-        let page_bytes = self.page_bytes as usize;
-        self.pages.chunk_by(|one, next| one.0 + self.page_bytes == next.0).try_for_each(|run| {
-            let mut bytes = vec![0; run.len() * page_bytes];
-            for (place, (_, _, page)) in bytes.chunks_mut(page_bytes).zip(run) {
-                place[..page.len()].copy_from_slice(page);
-            }
-            spill.write(run[0].0, &bytes)
-        })
-    }
 }
 
 impl Queue {
     fn push(&mut self, serial: u64, page: (INodeNo, u64), cost: usize) {
         self.pages.insert(serial, page);
         self.bytes += cost;
-    }
-}
-
-impl Slots {
-    fn take(&mut self) -> u64 {
-        self.free.pop().unwrap_or_else(|| {
-            self.count += 1;
-            self.count - 1
-        })
     }
 }
 
@@ -529,10 +471,6 @@ fn by_window(pages: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
         let count = pages.end.min((window + 1) * WINDOW_PAGES) - first;
         (window, (u64::MAX >> (WINDOW_PAGES - count)) << (first % WINDOW_PAGES))
     })
-}
-
-fn place(slot: u64, number: u64, page_bytes: u64) -> u64 {
-    (slot * WINDOW_PAGES + number % WINDOW_PAGES) * page_bytes
 }
 
 fn without_last_zeros(page: &[u8]) -> Arc<[u8]> {

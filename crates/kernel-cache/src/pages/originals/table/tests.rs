@@ -88,7 +88,7 @@ impl Node {
         let (numbers, offset, bytes) =
             (first..first + pages.len() as u64, first * PAGE as u64, copy(&pages.concat()));
         if numbers.clone().any(|number| self.kernel.contains_key(&(id, number))) {
-            self.table.amend(id, offset, &bytes, &self.disk);
+            self.amend(id, offset, &bytes);
         } else {
             self.table.serve(id, offset..offset + bytes.len() as u64, &bytes);
         }
@@ -100,19 +100,41 @@ impl Node {
         self.keep_within_bounds();
     }
 
+    fn fetch(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Fetched {
+        let range = offset..offset + bytes.len() as u64;
+        self.table.fetch(id, &[range]).map(|fetch| fetch.read_from(&self.disk)).unwrap_or_default()
+    }
+
+    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> io::Result<Vec<Range<usize>>> {
+        self.table.differences(id, offset, bytes, &self.fetch(id, offset, bytes))
+    }
+
+    fn amend(&mut self, id: INodeNo, offset: u64, bytes: &[u8]) {
+        let unspilled = self.table.amend(id, offset, &copy(bytes), &self.fetch(id, offset, bytes));
+        if !unspilled.is_empty() && self.table.is_spill_behind() {
+            // It takes its turn after the batch that is under way.
+            while self.batch.is_some() {
+                self.spill();
+            }
+            let mut batch = self.table.batch_to_put_back(id, &unspilled);
+            batch.write_to(&self.disk).expect("putting pages back needs no room");
+            self.table.note_spilled(&batch);
+        }
+    }
+
     fn keep_within_bounds(&mut self) {
         self.evicting.extend(self.table.age());
         self.is_spilling |= self.table.begin_spilling();
     }
 
     fn write_back(&mut self, id: INodeNo, number: u64) {
-        let Some(page) = self.kernel.get_mut(&(id, number)) else { return };
-        let offset = number * PAGE as u64;
-        let found = self.table.differences(id, offset, &page.bytes, &self.disk).unwrap();
+        let Some(page) = self.kernel.get(&(id, number)) else { return };
+        let (offset, bytes) = (number * PAGE as u64, page.bytes);
+        let found = self.differences(id, offset, &bytes).unwrap();
         let stored = (0..PAGE).filter(|&at| page.bytes[at] != page.clean[at]);
         assert!(found.into_iter().flatten().eq(stored), "page {number} has a wrong original, or none");
-        self.table.amend(id, offset, &copy(&page.bytes), &self.disk);
-        page.clean = page.bytes;
+        self.amend(id, offset, &bytes);
+        self.kernel.entry((id, number)).and_modify(|page| page.clean = bytes);
         self.keep_within_bounds();
     }
 
@@ -145,7 +167,7 @@ impl Node {
                 self.batch = self.table.next_batch().map(|batch| (batch, None));
                 self.is_spilling = self.batch.is_some();
             }
-            Some((batch, None)) => {
+            Some((mut batch, None)) => {
                 self.disk.bytes.borrow_mut().retain(|at, _| !batch.erased.iter().any(|it| it.contains(at)));
                 let is_written = batch.write_to(&self.disk).is_ok();
                 self.batch = Some((batch, Some(is_written)));
@@ -192,7 +214,7 @@ fn race(has_runs: bool) {
                 (0..10, Some(page)) => page.bytes[at] = bytes[0],
                 (10..15, Some(page)) => {
                     (page.bytes[at], page.clean[at]) = (bytes[0], bytes[0]);
-                    node.table.amend(id, number * PAGE as u64 + at as u64, &copy(&bytes[..1]), &node.disk);
+                    node.amend(id, number * PAGE as u64 + at as u64, &bytes[..1]);
                     node.keep_within_bounds();
                 }
                 (15..20, Some(page)) => page.is_mapped = false,
@@ -248,9 +270,30 @@ fn an_original_that_cannot_be_read_is_never_guessed() {
     let mut node = Node::new(&[FILE]);
     assert_eq!(node.map_pages(1000), 1000);
     node.disk.is_broken.set(true);
-    assert!(node.table.differences(FILE, 0, &[2; PAGE], &node.disk).is_err());
-    node.table.amend(FILE, 1, &copy(&[3]), &node.disk);
+    assert!(node.differences(FILE, 0, &[2; PAGE]).is_err());
+    node.amend(FILE, 1, &[3]);
     node.disk.is_broken.set(false);
-    assert!(node.table.differences(FILE, 0, &[1; PAGE], &node.disk).is_err());
-    assert_eq!(node.table.differences(FILE, 4, &[1, 0, 0, 1, 2], &node.disk).unwrap(), [1..3, 4..5]);
+    assert!(node.differences(FILE, 0, &[1; PAGE]).is_err());
+    assert_eq!(node.differences(FILE, 4, &[1, 0, 0, 1, 2]).unwrap(), [1..3, 4..5]);
+}
+
+#[test]
+fn an_original_that_the_disk_has_changed_is_never_believed() {
+    let mut node = Node::new(&[FILE]);
+    assert_eq!(node.map_pages(1000), 1000);
+    node.disk.bytes.borrow_mut().values_mut().for_each(|byte| *byte = 0);
+    assert!(node.differences(FILE, 0, &[0; PAGE]).is_err());
+}
+
+#[test]
+fn a_full_disk_stops_a_user_who_maps_many_small_files_and_no_other_user() {
+    let mut node = Node::new(&[FILE]);
+    node.disk.is_full.set(true);
+    let mut map_a_file = |&number: &u64| {
+        node.table.open(INodeNo(number));
+        node.table.note_user(INodeNo(number), 1);
+        node.fill(INodeNo(number), 0, [1; PAGE], true)
+    };
+    assert!((100..1100).take_while(|number| map_a_file(number)).count() < 40);
+    assert!(node.table.has_room_for(FILE));
 }
