@@ -14,8 +14,7 @@ use nix::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{Known, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
-use crate::files::spawn_blocking;
+use super::{Known, LOOK_AGAIN_AFTER, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
 
 /// The longest write that the kernel sends. It may cut a read there too, but no sooner.
 pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
@@ -59,59 +58,65 @@ impl Transfer {
     /// these flags takes its offset from the kernel's size.
     ///
     /// If the request `may_be_a_rings`, its thread can be in any other call, so the file and the bytes must match.
+    ///
+    /// It is never [`Unknown::Failed`]. If one part of a call were seen and the part before it were not, it would count as the first.
     pub async fn write_of(
         pid: u32,
         (ino, offset): (u64, u64),
         data: Bytes,
         may_be_a_rings: bool,
-        appends: impl Fn(Option<i32>) -> bool + Send + 'static,
+        appends: impl Fn(Option<i32>) -> bool + Clone + Send + 'static,
     ) -> Known<Transfer> {
         let find = move || {
             let mut calls = transfers(pid)?;
             calls.retain(|call| call.writes);
             if calls.len() > 1 || may_be_a_rings {
                 let mut positions = FxHashMap::default();
-                calls.retain(|call| {
+                let mut may_be_it = |call: &Transfer| {
                     let position =
                         positions.entry(call.descriptor).or_insert_with(|| call.position_in(pid, ino));
-                    let Some(position) = *position else { return false };
+                    let Some(position) = (*position)? else { return Ok(false) };
                     if appends(call.flags) {
                         // Nothing says where a long one began.
-                        return call.has_at(pid, 0, &data) || call.length() > MAX_TRANSFER_BYTES.into();
+                        return Ok(call.has_at(pid, 0, &data)? || call.length() > MAX_TRANSFER_BYTES.into());
                     }
                     let skip = offset.checked_sub(call.offset.unwrap_or(position));
-                    skip.is_some_and(|skip| call.has_at(pid, skip, &data))
-                });
+                    skip.map_or(Ok(false), |skip| call.has_at(pid, skip, &data))
+                };
+                let matching = calls.into_iter().map(|call| Ok(may_be_it(&call)?.then_some(call)));
+                calls = matching.filter_map(Known::transpose).collect::<Known<_>>()?;
             }
             if calls.len() > 1 {
-                calls.sort_by_cached_key(|call| {
-                    let is_alike = call.has_at(pid, 0, &data);
-                    (is_alike, is_alike && call.length() == data.len() as u64, call.length())
-                });
+                let likeness = |call: Transfer| {
+                    let is_alike = call.has_at(pid, 0, &data)?;
+                    Ok(((is_alike, is_alike && call.length() == data.len() as u64, call.length()), call))
+                };
+                let judged: Vec<_> = calls.into_iter().map(likeness).collect::<Known<_>>()?;
+                calls = judged.into_iter().max_by_key(|it| it.0).map(|it| it.1).into_iter().collect();
             }
             calls.pop().ok_or(Unknown::Hidden)
         };
-        aside(find).await
+        until_known(find).await
     }
 
     /// Its descriptor's, as it was when the call began. None unless that is seen to be of this file.
-    fn position_in(&self, pid: u32, ino: u64) -> Option<u64> {
-        let info = read(pid, &format!("fdinfo/{}", self.descriptor as u32)).ok()?;
-        field(&info, "pos:").parse().ok().filter(|_| field(&info, "ino:").parse() == Ok(ino))
+    fn position_in(&self, pid: u32, ino: u64) -> Known<Option<u64>> {
+        let info = read(pid, &format!("fdinfo/{}", self.descriptor as u32))?;
+        Ok(field(&info, "pos:").parse().ok().filter(|_| field(&info, "ino:").parse() == Ok(ino)))
     }
 
     /// Whether its bytes from `skip` on begin as these do.
-    fn has_at(&self, pid: u32, mut skip: u64, data: &[u8]) -> bool {
+    fn has_at(&self, pid: u32, mut skip: u64, data: &[u8]) -> Known<bool> {
         for buffer in &self.buffers {
             let length = buffer.end - buffer.start;
             if skip < length {
                 let compared = (length - skip).min(data.len().min(COMPARED_BYTES) as u64);
-                return memory(pid, buffer.start + skip, compared)
-                    .is_some_and(|bytes| data.starts_with(&bytes));
+                let bytes = memory(pid, buffer.start + skip, compared)?;
+                return Ok(bytes.is_some_and(|bytes| data.starts_with(&bytes)));
             }
             skip -= length;
         }
-        false
+        Ok(false)
     }
 
     pub fn length(&self) -> u64 {
@@ -123,6 +128,8 @@ impl Transfer {
     ///
     /// An address in a file of the mount's own `device` is judged by the `largest_size` that the kernel may have for that inode.
     /// A look at it could need a fill that waits for this write.
+    ///
+    /// Neither guess is safe, so a look that fails is repeated. A thread that can no longer be seen most likely goes on.
     pub async fn goes_on(
         &self,
         (pid, device): (u32, &str),
@@ -132,23 +139,49 @@ impl Transfer {
     ) -> bool {
         let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
         let device = device.to_owned();
-        let look = move || {
-            let limits = read(pid, "limits").ok()?;
-            let limit =
-                field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
-            (end < limit.unwrap_or(u64::MAX)).then_some(())?;
-            match mapping_at(pid, next, &device) {
-                Ok(None) => can_be_read(pid, next).then_some(None),
-                mapping => Some(mapping.unwrap_or(None)),
-            }
+        let mapping = match until_known(move || what_follows(pid, &device, next, end)).await {
+            Ok(Rest::Refused) => return false,
+            Ok(Rest::InFile(mapping)) => mapping,
+            Ok(Rest::Readable) | Err(_) => return true,
         };
-        let Ok(Some(mapping)) = spawn_blocking(look).await else { return false };
-        mapping.is_none_or(|it| {
-            let offset = it.offset + (next - it.addresses.start);
-            largest_size(it.ino)
-                .is_none_or(|size| offset < size.next_multiple_of(rustix::param::page_size() as u64))
-        })
+        let offset = mapping.offset + (next - mapping.addresses.start);
+        largest_size(mapping.ino)
+            .is_none_or(|size| offset < size.next_multiple_of(rustix::param::page_size() as u64))
     }
+}
+
+/// Repeats a look for as long as the mount is too short of descriptors or memory for it.
+async fn until_known<T: Send + 'static>(
+    look: impl FnOnce() -> Known<T> + Clone + Send + 'static,
+) -> Known<T> {
+    loop {
+        match aside(look.clone()).await {
+            Err(Unknown::Failed) => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+            seen => return seen,
+        }
+    }
+}
+
+/// The bytes of a write that the kernel has yet to send.
+enum Rest {
+    Refused,
+    Readable,
+    /// They begin in this mapping of one of the mount's own files.
+    InFile(Mapping),
+}
+
+/// For a rest that is at the address `next`, and belongs at the offset `end`.
+fn what_follows(pid: u32, device: &str, next: u64, end: u64) -> Known<Rest> {
+    let limits = read(pid, "limits")?;
+    let limit = field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
+    if end >= limit.unwrap_or(u64::MAX) {
+        return Ok(Rest::Refused);
+    }
+    Ok(match mapping_at(pid, next, device)? {
+        Some(mapping) => Rest::InFile(mapping),
+        None if can_be_read(pid, next) => Rest::Readable,
+        None => Rest::Refused,
+    })
 }
 
 fn can_be_read(pid: u32, at: u64) -> bool {
@@ -184,29 +217,37 @@ fn sleeping_call(pid: u32) -> Known<SystemCall> {
 fn transfers(pid: u32) -> Known<Vec<Transfer>> {
     Ok(match sleeping_call(pid)? {
         SystemCall { number: libc::SYS_io_submit, arguments: [_, count, at, ..] } => {
-            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).ok_or(Unknown::Hidden)?;
-            blocks.into_iter().filter_map(|block| parse_block(pid, block)).collect()
+            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED))?;
+            blocks
+                .into_iter()
+                .filter_map(|block| unless_senseless(parse_block(pid, block)))
+                .collect::<Known<_>>()?
         }
-        call => parse_call(pid, call).into_iter().collect(),
+        call => unless_senseless(parse_call(pid, call)).into_iter().collect::<Known<_>>()?,
     })
 }
 
+/// What the mount cannot make sense of is no transfer, but a look that has failed may have missed one.
+fn unless_senseless(transfer: Known<Transfer>) -> Option<Known<Transfer>> {
+    Some(transfer).filter(|it| *it != Err(Unknown::Hidden))
+}
+
 /// For a `struct iocb`, as a little-endian machine lays it out.
-fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
+fn parse_block(pid: u32, at: u64) -> Known<Transfer> {
     const PREAD: u16 = 0;
     const PWRITE: u16 = 1;
     const PREADV: u16 = 7;
     const PWRITEV: u16 = 8;
     let [_, key_and_flags, command_and_descriptor, at, count, offset] = words_at(pid, at, 6)?[..] else {
-        return None;
+        return Err(Unknown::Hidden);
     };
     let command = command_and_descriptor as u16;
     let buffers = match command {
-        PREAD | PWRITE => std::iter::once(at..at.checked_add(count)?).collect(),
+        PREAD | PWRITE => vec![addresses(at, count)?],
         PREADV | PWRITEV => buffers_at(pid, at, count)?,
-        _ => return None,
+        _ => return Err(Unknown::Hidden),
     };
-    Some(Transfer {
+    Ok(Transfer {
         descriptor: command_and_descriptor >> 32,
         writes: matches!(command, PWRITE | PWRITEV),
         buffers,
@@ -215,36 +256,47 @@ fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
     })
 }
 
-fn parse_call(pid: u32, call: SystemCall) -> Option<Transfer> {
+fn parse_call(pid: u32, call: SystemCall) -> Known<Transfer> {
     use libc::*;
     let [descriptor, at, count, offset, _, flags] = call.arguments;
     let is_any = |numbers: &[c_long]| call.is_any(numbers);
     let buffers = if is_any(&[SYS_read, SYS_write, SYS_pread64, SYS_pwrite64]) {
-        std::iter::once(at..at.checked_add(count)?).collect()
+        vec![addresses(at, count)?]
     } else if is_any(&[SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2]) {
         buffers_at(pid, at, count)?
     } else {
-        return None;
+        return Err(Unknown::Hidden);
     };
     let has_offset = !is_any(&[SYS_read, SYS_write, SYS_readv, SYS_writev]) && offset != u64::MAX;
     let flags = is_any(&[SYS_preadv2, SYS_pwritev2]).then_some(flags as i32);
     let writes = is_any(&[SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2]);
-    Some(Transfer { descriptor, writes, buffers, offset: has_offset.then_some(offset), flags })
+    Ok(Transfer { descriptor, writes, buffers, offset: has_offset.then_some(offset), flags })
 }
 
-fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
+fn addresses(start: u64, length: u64) -> Known<Range<u64>> {
+    Ok(start..start.checked_add(length).ok_or(Unknown::Hidden)?)
+}
+
+fn buffers_at(pid: u32, at: u64, count: u64) -> Known<Vec<Range<u64>>> {
     let words = words_at(pid, at, 2 * count.min(MAX_BUFFERS))?;
-    words.as_chunks().0.iter().map(|&[start, length]| Some(start..start.checked_add(length)?)).collect()
+    words.as_chunks().0.iter().map(|&[start, length]| addresses(start, length)).collect()
 }
 
-fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
-    Some(memory(pid, at, 8 * count)?.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
+fn words_at(pid: u32, at: u64, count: u64) -> Known<Vec<u64>> {
+    let bytes = memory(pid, at, 8 * count)?.ok_or(Unknown::Hidden)?;
+    Ok(bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
 }
 
-pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
+/// None if the thread has no such memory, or has gone.
+fn memory(pid: u32, at: u64, length: u64) -> Known<Option<Vec<u8>>> {
     let mut bytes = vec![0; length as usize];
-    File::open(path(pid, "mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
-    Some(bytes)
+    match File::open(path(pid, "mem")).and_then(|memory| memory.read_exact_at(&mut bytes, at)) {
+        Ok(()) => Ok(Some(bytes)),
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
+            Err(Unknown::Failed)
+        }
+        Err(_) => Ok(None),
+    }
 }
 
 pub fn parse_mapping(line: &str) -> Option<Mapping> {
