@@ -123,9 +123,12 @@ impl Keeper {
 /// It never returns, since the end of this thread is what tells the keeper of the mount's.
 fn supervise(mut child: Child, program: &Path, link: &Mutex<Link>, ledger: &Ledger) -> ! {
     loop {
+        let started_at = std::time::Instant::now();
         _ = child
             .wait()
             .inspect(|status| tracing::warn!("the keeper has ended with {status}: starting another"));
+        // One that fails as soon as it has started must not take a whole core.
+        thread::sleep(START_AGAIN_AFTER.saturating_sub(started_at.elapsed()));
         child = loop {
             match replace(program, link, ledger) {
                 Ok(child) => break child,

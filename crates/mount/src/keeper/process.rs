@@ -80,8 +80,14 @@ pub fn run_keeper() -> io::Result<()> {
     let source = block_device.as_deref().map_or(Source::Connection(own_number), Source::BlockDevice);
     let patience = if has_mount_exited() { LONGEST_LIFE } else { LONGEST_SWEEP_BESIDE_A_STUCK_MOUNT };
     if server.serve_one() {
-        server.sweepers = Sweepers::start(&open_files, &source);
-        server.serve_until((clock::instant() + patience).min(died_at + LONGEST_LIFE), Sweepers::have_ended);
+        server.sweepers = Sweepers::for_files(&open_files);
+        let end = (clock::instant() + patience).min(died_at + LONGEST_LIFE);
+        server.serve_until(end, |sweepers| sweepers.go_on(&source));
+        if clock::instant() >= end {
+            tracing::error!(
+                "cannot drop the pages of a mount that has died: there was no time for all its files"
+            );
+        }
     }
     // A thread of the mount that is stuck keeps its openings, so this process's exit would not be enough.
     _ = abort_switch.map(|switch| write(switch, b"1"));

@@ -8,7 +8,7 @@ use std::{
     io,
     os::fd::{AsRawFd, OwnedFd},
     path::Path,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use rankfs_fuse::{
@@ -23,6 +23,7 @@ use crate::fuse::{answer::GENERATION, attach::mount_nowhere};
 
 /// A file that is slow to sweep holds up only one of them.
 const COUNT: usize = 4;
+const START_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// In the mount's top, before a node id.
 const NAME: &str = ".rankfs-swept-";
 /// The same for a look-up that tells the kernel that the file is empty.
@@ -37,38 +38,46 @@ pub enum Source<'a> {
     Connection(i32),
 }
 
-/// Those that have not ended yet. Dropping this kills them.
+/// Dropping this kills them.
 #[derive(Default)]
-pub struct Sweepers(Vec<Pid>);
+pub struct Sweepers {
+    running: Vec<(Pid, Vec<u64>)>,
+    /// The shares of the files that have no sweeper, as none could be started or it has failed.
+    waiting: Vec<Vec<u64>>,
+    next_start: Option<Instant>,
+}
 
 impl Sweepers {
-    /// Call it only in a process with one thread.
-    #[allow(unsafe_code, reason = "a call of the C library")]
-    pub fn start(files: &[u64], source: &Source) -> Sweepers {
-        let start_one = |share| {
-            // SAFETY: no other thread can hold a lock.
-            match unsafe { libc::fork() } {
-                0 => {
-                    if let Err(error) = sweep(share, source) {
-                        tracing::error!("cannot drop the pages of a mount that has died: {error}");
-                    }
-                    // SAFETY: it ends the process, so that nothing uses the descriptors that were closed.
-                    unsafe { libc::_exit(0) }
-                }
-                pid => Pid::from_raw(pid.max(0)),
-            }
-        };
-        Sweepers(files.chunks(files.len().div_ceil(COUNT).max(1)).filter_map(start_one).collect())
+    pub fn for_files(files: &[u64]) -> Sweepers {
+        let waiting = files.chunks(files.len().div_ceil(COUNT).max(1)).map(Vec::from).collect();
+        Sweepers { running: Vec::new(), waiting, next_start: None }
     }
 
-    pub fn have_ended(&mut self) -> bool {
-        self.0.retain(|&pid| matches!(waitpid(Some(pid), WaitOptions::NOHANG), Ok(None)));
-        self.0.is_empty()
+    /// Starts those that are missing, and says whether every file has been swept. Call it only in a process with one thread.
+    pub fn go_on(&mut self, source: &Source) -> bool {
+        self.running.retain_mut(|(pid, share)| match waitpid(Some(*pid), WaitOptions::NOHANG) {
+            Ok(None) => true,
+            Ok(Some((_, status))) if status.exit_status() == Some(0) => false,
+            _ => {
+                self.waiting.push(std::mem::take(share));
+                false
+            }
+        });
+        if !self.waiting.is_empty() && self.next_start.is_none_or(|at| at <= Instant::now()) {
+            self.next_start = Some(Instant::now() + START_AGAIN_AFTER);
+            for share in std::mem::take(&mut self.waiting) {
+                match start(&share, source) {
+                    Some(pid) => self.running.push((pid, share)),
+                    None => self.waiting.push(share),
+                }
+            }
+        }
+        self.running.is_empty() && self.waiting.is_empty()
     }
 
     /// None for any request but those by which a sweeper opens a file.
     pub fn answer(&self, request: &Request, kernel: &Notifier) -> Option<Encoded> {
-        self.0.iter().find(|pid| pid.as_raw_pid() as u32 == request.pid())?;
+        self.running.iter().find(|(pid, _)| pid.as_raw_pid() as u32 == request.pid())?;
         // The kernel must not take these, or a job would read by a wrong size. It drops an answer that a notice has overtaken, and
         // such a notice waits for nothing.
         let unheeded = |id| kernel.inval_inode(id, -1, 0).ok().map(|()| any_attributes(id));
@@ -90,7 +99,26 @@ impl Sweepers {
 
 impl Drop for Sweepers {
     fn drop(&mut self) {
-        self.0.iter().for_each(|&pid| _ = kill_process(pid, Signal::KILL));
+        self.running.iter().for_each(|&(pid, _)| _ = kill_process(pid, Signal::KILL));
+    }
+}
+
+/// None if the node has no room for a process.
+#[allow(unsafe_code, reason = "a call of the C library")]
+fn start(files: &[u64], source: &Source) -> Option<Pid> {
+    // SAFETY: no other thread can hold a lock.
+    match unsafe { libc::fork() } {
+        0 => {
+            let swept = sweep(files, source).inspect_err(|error| {
+                tracing::error!("cannot drop the pages of a mount that has died: {error}")
+            });
+            let may_work_later = |error: io::Error| {
+                matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::ENFILE | libc::EMFILE))
+            };
+            // SAFETY: it ends the process, so that nothing uses the descriptors that were closed.
+            unsafe { libc::_exit(swept.is_err_and(may_work_later).into()) }
+        }
+        pid => Pid::from_raw(pid.max(0)),
     }
 }
 
