@@ -29,5 +29,5 @@ pub use notices::Notifier;
 pub use readers::{Arrivals, Readers, Staffing, enter_root_cgroup, is_poller, leave_core};
 pub use replies::*;
 pub use request::{Opcode, Request};
-pub use session::Session;
+pub use session::{Session, Standby};
 pub use types::*;

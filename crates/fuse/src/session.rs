@@ -1,15 +1,16 @@
 //! Serving a connection until its mount ends.
+//!
+//! Nothing here catches a panic. The program must end on one, since a reader that had died would leave its request unanswered.
 
 use std::{
     io,
-    panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use crate::{
-    Connection, Encoded, Errno, Filesystem, Gate, Opcode, Readers, Request, RequestId, Staffing,
+    Connection, Encoded, Filesystem, Gate, Opcode, Readers, Request, RequestId, Staffing,
     filesystem::dispatch, interrupts::Interrupts,
 };
 
@@ -28,6 +29,15 @@ pub struct Session {
     readers: Arc<Readers>,
     gate: Arc<Gate>,
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
+}
+
+/// A session that has all its threads, and reads nothing yet.
+pub struct Standby(Arc<Readers>);
+
+impl Standby {
+    pub fn begin(self) {
+        self.0.begin();
+    }
 }
 
 /// What a reader hands its requests to. Each has its own.
@@ -56,16 +66,38 @@ impl Session {
 
     /// Requests wait until this is called. It returns once the mount has ended, and the file system has been destroyed.
     pub fn run(self) -> io::Result<()> {
-        let Session { connection, filesystem, readers, gate, events: (tell, events) } = self;
-        let server = Server {
-            connection: Arc::new(connection.clone()),
-            filesystem: filesystem.clone(),
-            gate,
-            events: tell,
-        };
-        if let Err(error) = readers.start(&server) {
+        let server = self.server();
+        if let Err(error) = self.readers.start(&server) {
             server.note_end(Err(error));
         }
+        self.readers.begin();
+        self.serve(server)
+    }
+
+    /// The same on a thread of its own, in two steps of which the second cannot fail. `on_end` gets the outcome.
+    pub fn stand_by(
+        self,
+        name: &str,
+        on_end: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<Standby> {
+        let (server, readers) = (self.server(), self.readers());
+        readers.start(&server)?;
+        thread::Builder::new().name(name.into()).spawn(move || on_end(self.serve(server)))?;
+        Ok(Standby(readers))
+    }
+
+    fn server(&self) -> Server {
+        Server {
+            connection: Arc::new(self.connection.clone()),
+            filesystem: self.filesystem.clone(),
+            gate: self.gate.clone(),
+            events: self.events.0.clone(),
+        }
+    }
+
+    fn serve(self, server: Server) -> io::Result<()> {
+        let Session { connection, filesystem, readers, gate: _, events: (_, events) } = self;
+        readers.await_beginning();
         let mut interrupts = Interrupts::default();
         let (ended, unmount) = loop {
             let event =
@@ -112,22 +144,16 @@ impl Server {
         if self.gate.is_closed() && must_wait() && self.gate.set_aside(request) {
             return None;
         }
-        self.serve_now(request)
+        self.pass_on(request)
     }
 
     fn serve_late(&self, bytes: &[u8]) {
         if let Some(request) = Request::parse(bytes)
-            && let Some(answer) = self.serve_now(&request)
+            && let Some(answer) = self.pass_on(&request)
         {
             self.connection.answer(request.request_id(), answer);
         }
         self.gate.note_passed_on();
-    }
-
-    fn serve_now(&self, request: &Request) -> Option<Encoded> {
-        // A panic fails its own request. If it ended the thread, there might be nobody left to read.
-        catch_unwind(AssertUnwindSafe(|| self.pass_on(request)))
-            .unwrap_or_else(|_| request.opcode().is_answered().then(|| Encoded::error(Errno::EIO)))
     }
 
     fn pass_on(&self, request: &Request) -> Option<Encoded> {

@@ -51,7 +51,6 @@ impl Filesystem for Toy {
         let is_poller = thread::current().name().is_some_and(|name| name.starts_with("poller"));
         match name.to_str().unwrap() {
             "drops-its-reply" => {}
-            "panics" => panic!("as asked"),
             "waits" => *self.0.kept.lock() = Some(reply),
             "blocks-a-poller" if !is_poller => reply.error(Errno::ENOENT),
             "blocks" | "blocks-a-poller" => {
@@ -176,10 +175,10 @@ fn a_session_takes_over_without_init_and_a_request_that_another_had_read_can_sti
 }
 
 #[test]
-fn a_lost_reply_or_a_panic_fails_only_its_own_request() {
+fn a_lost_reply_fails_only_its_own_request() {
     let served = Served::start();
-    for name in ["drops-its-reply", "panics"].repeat(10) {
-        assert_eq!((served.size(name), served.size(5)), (Err(Errno::EIO), Ok(5)));
+    for _ in 0..10 {
+        assert_eq!((served.size("drops-its-reply"), served.size(5)), (Err(Errno::EIO), Ok(5)));
     }
 }
 

@@ -4,8 +4,10 @@
 //! that name, and refuses to take over if it has been given one that it does not know.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     io,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Instant,
@@ -17,6 +19,25 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// Beyond this many, threads would only wait for the allocator.
 const MOST_THREADS: usize = 8;
+
+thread_local! {
+    static IS_SAVING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is saving a table. That changes nothing, so a panic there should only refuse the replacement, where any
+/// other must end the mount.
+pub fn is_saving() -> bool {
+    IS_SAVING.get()
+}
+
+fn saving<T>(save: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let was_saving = IS_SAVING.replace(true);
+    let saved = catch_unwind(AssertUnwindSafe(save));
+    IS_SAVING.set(was_saving);
+    saved.unwrap_or_else(|_| {
+        Err(io::Error::other("it has met a state that it cannot save, which its log names"))
+    })
+}
 
 pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     rmp_serde::to_vec_named(value).map_err(io::Error::other)
@@ -63,6 +84,15 @@ impl Parts {
         self.is_loading
     }
 
+    /// Passes all the tables that `pass` names.
+    pub fn pass_all(&mut self, pass: impl FnOnce(&mut Parts)) {
+        if self.is_loading {
+            pass(self);
+        } else if let Err(error) = saving(|| Ok(pass(self))) {
+            self.error.get_or_insert(error);
+        }
+    }
+
     /// Calls one of the two.
     pub fn pass<S: Serialize, L: DeserializeOwned>(
         &mut self,
@@ -104,7 +134,7 @@ impl Parts {
                     let bytes = parts.lock().by_name.remove(&name);
                     bytes.map_or(Ok(()), |bytes| table.load(&bytes))
                 } else {
-                    table.save().map(|bytes| parts.lock().insert(name.clone(), bytes))
+                    saving(|| table.save().map(|bytes| parts.lock().insert(name.clone(), bytes)))
                 };
                 parts.lock().note(&name, passed);
             }
@@ -137,4 +167,16 @@ impl Parts {
         let unknown = |name| io::Error::other(format!("it does not know the table {name:?}"));
         self.error.or(self.by_name.into_keys().next().map(unknown)).map_or(Ok(()), Err)
     }
+}
+
+#[test]
+fn a_broken_assertion_while_saving_refuses_the_replacement() {
+    let mut parts = Parts::to_save(Instant::now() + std::time::Duration::from_secs(3600));
+    let mut was_saving = false;
+    let save = || {
+        was_saving = is_saving();
+        assert!(!was_saving, "it is not at rest");
+    };
+    parts.pass_all(|parts| parts.pass("files", save, |()| ()));
+    assert!(was_saving && !is_saving() && parts.into_saved().is_err());
 }

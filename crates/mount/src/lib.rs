@@ -40,12 +40,12 @@ use std::{
 
 pub use fuse::table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 pub use keeper::{KEEPER_COMMAND, run_keeper};
-pub use kernel_cache::{HELPER_COMMAND, run_helper};
+pub use kernel_cache::{HELPER_COMMAND, parts::is_saving, run_helper};
 pub use options::Options;
 pub use quotas::quotas;
 use rankfs_callers as callers;
 use rankfs_client::Client;
-use rankfs_fuse::Session;
+use rankfs_fuse::{Session, Standby};
 use rankfs_kernel_cache::{self as kernel_cache, helper};
 use rankfs_proto::{
     Caller, Core, Errno, Handle, Kind,
@@ -109,11 +109,16 @@ pub enum Error {
 /// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`]
 /// and a [`KEEPER_COMMAND`].
 pub struct Mount {
-    session: Session,
+    session: ReadySession,
     estate: Estate,
     succession: Option<Succession>,
     /// None if it has been taken over, and so is fit for use already.
     start: Option<Start>,
+}
+
+struct ReadySession {
+    standby: Standby,
+    ended: oneshot::Receiver<io::Result<()>>,
 }
 
 /// What is settled as a mount is made. Its successors keep to that, whatever they would have chosen.
@@ -198,7 +203,7 @@ impl Mount {
         });
         let estate =
             Estate { shared, traits, entry, baton, tripwire, sign_of_life: sign_of_life.ok(), listener };
-        estate.connect(&session, &keeper)?;
+        let session = estate.connect(session, &keeper)?;
         if let Err(error) = estate.entry.set_read_ahead(kernel_cache::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }
@@ -230,11 +235,8 @@ impl Mount {
         let (tell, unmounting) = oneshot::channel();
         *shared.on_unmount.lock() = Some(tell);
         let serving = async {
-            #[allow(
-                clippy::disallowed_methods,
-                reason = "this thread is no reader, and the work is no chore"
-            )]
-            let served = tokio::task::spawn_blocking(move || session.run()).await;
+            session.standby.begin();
+            let served = session.ended.await;
             shared.on_unmount.lock().take();
             served
         };
@@ -265,7 +267,7 @@ impl Mount {
         };
         estate.sign_of_life.iter().for_each(|it| _ = std::fs::remove_file(&it.path));
         estate.listener.iter().for_each(Listener::remove);
-        served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
+        served.unwrap_or_else(|gone| Err(io::Error::other(gone))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)
     }
 }
@@ -302,13 +304,19 @@ fn assemble(
 }
 
 impl Estate {
-    /// Before the first request is served.
-    fn connect(&self, session: &Session, keeper: &Keeper) -> Result<(), Error> {
-        let Intake { gate, readers } = self.shared.intake.get_or_init(|| Intake::of(session));
+    /// Starts all that serving needs.
+    fn connect(&self, session: Session, keeper: &Keeper) -> Result<ReadySession, Error> {
+        let Intake { gate, readers } = self.shared.intake.get_or_init(|| Intake::of(&session));
         self.shared.kernel.connect(gate.connection().notifier(), readers.clone());
         self.shared.kernel.start_helper(&self.entry).map_err(Error::Helper)?;
         let outlasting = self.tripwire.as_ref().map(Tripwire::files);
-        keeper.hold(gate.connection().as_fd(), &self.entry, &self.baton, outlasting).map_err(Error::Keeper)
+        keeper
+            .hold(gate.connection().as_fd(), &self.entry, &self.baton, outlasting)
+            .map_err(Error::Keeper)?;
+        let (tell, ended) = oneshot::channel();
+        let standby =
+            session.stand_by("session", |outcome| _ = tell.send(outcome)).map_err(Error::Session)?;
+        Ok(ReadySession { standby, ended })
     }
 }
 

@@ -66,6 +66,7 @@ pub struct Readers {
     has_used_group: AtomicBool,
     callers: Callers,
     supervisor: Supervisor,
+    has_begun: OnceLock<()>,
     has_ended: AtomicBool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -86,6 +87,7 @@ impl Readers {
             has_used_group: false.into(),
             callers: Callers::new(),
             supervisor: Supervisor::default(),
+            has_begun: OnceLock::new(),
             has_ended: false.into(),
             threads: Mutex::default(),
         }
@@ -106,6 +108,7 @@ impl Readers {
         self.pollers().map(Poller::local_requests).sum()
     }
 
+    /// They wait until [`begin`](Self::begin).
     pub(crate) fn start(self: &Arc<Self>, server: &Server) -> io::Result<()> {
         if self.cores.is_some() {
             self.spawn("supervisor".into(), server, |readers, server| readers.supervise(&server))?;
@@ -115,6 +118,14 @@ impl Readers {
                 readers.run_sleeper(index, &server)
             })
         })
+    }
+
+    pub(crate) fn begin(&self) {
+        self.has_begun.get_or_init(|| ());
+    }
+
+    pub(crate) fn await_beginning(&self) {
+        self.has_begun.wait();
     }
 
     /// Returns once every thread has ended.
@@ -136,7 +147,10 @@ impl Readers {
         run: impl FnOnce(Arc<Readers>, Server) + Send + 'static,
     ) -> io::Result<()> {
         let (readers, server) = (self.clone(), server.for_another_thread());
-        let handle = thread::Builder::new().name(name).spawn(move || run(readers, server))?;
+        let handle = thread::Builder::new().name(name).spawn(move || {
+            readers.await_beginning();
+            run(readers, server)
+        })?;
         self.threads.lock().push(handle);
         Ok(())
     }

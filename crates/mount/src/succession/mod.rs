@@ -139,7 +139,9 @@ impl Estate {
 
     /// Saves or loads every table.
     fn pass(&self, parts: &mut Parts) {
-        self.shared.pass(parts);
-        self.tripwire.iter().for_each(|tripwire| tripwire.pass(parts));
+        parts.pass_all(|parts| {
+            self.shared.pass(parts);
+            self.tripwire.iter().for_each(|tripwire| tripwire.pass(parts));
+        });
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use rankfs_client::Client;
-use rankfs_fuse::{Connection, ReplyWrite, Session};
+use rankfs_fuse::{Connection, ReplyWrite, Session, Standby};
 use rankfs_proto::snapshot::SnapshotId;
 use tokio::time::timeout;
 
@@ -113,7 +113,8 @@ impl Mount {
         if let Some(name) = files.keys().next() {
             return Err(io::Error::other(format!("it does not know the descriptor {name:?}")).into());
         }
-        estate.connect(&session, &keeper)?;
+        // From here on nothing may need a new thread.
+        let session = estate.connect(session, &keeper)?;
 
         let mut channel = channel()?;
         channel.send(&Report::Ready {
@@ -125,7 +126,7 @@ impl Mount {
         _ = channel.send(&Report::HasTakenOver);
         // Nothing reads it any more.
         _ = File::options().write(true).open("/dev/null").map(rustix::stdio::dup2_stdout);
-        tripwires_session.map(Tripwire::serve).transpose()?;
+        tripwires_session.into_iter().for_each(Standby::begin);
         // Its predecessor may have been waiting for an earlier mount of this path to end.
         _ = crate::predecessors::evict_the_dead(&estate.shared.client, &estate.entry);
         Ok(Mount { session, estate, succession: options.succession.clone(), start: None })

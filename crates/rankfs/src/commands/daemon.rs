@@ -44,8 +44,10 @@ impl DaemonArgs {
         std::panic::set_hook(Box::new(|panic| {
             let name = thread::current().name().unwrap_or("unnamed").to_owned();
             _ = Log.write_all(format!("thread '{name}' {panic}\n{}\n", Backtrace::capture()).as_bytes());
-            log::flush();
-            std::process::abort()
+            if !rankfs_mount::is_saving() {
+                log::flush();
+                std::process::abort()
+            }
         }));
         if self.exit_with_stdin {
             thread::spawn(|| {

@@ -17,12 +17,11 @@ use std::{
         unix::{fs::FileExt, net::UnixStream},
     },
     sync::{Arc, Weak},
-    thread,
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use rankfs_fuse::{Agreed, Connection, Session, Staffing};
+use rankfs_fuse::{Agreed, Connection, Session, Staffing, Standby};
 use rankfs_fuse::{
     Errno, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
     ReplyOpen, ReplyWrite, Request, WriteFlags,
@@ -98,7 +97,7 @@ impl Wire {
         let state = Arc::default();
         let (top, session) = one_file_nowhere(Backing(Arc::clone(&state)))?;
         let intake = Intake::of(&session);
-        Tripwire::serve(session)?;
+        Tripwire::stand_by(session)?.begin();
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.
         backing.metadata()?;
@@ -141,8 +140,8 @@ fn keep_until_last(files: [BorrowedFd; 3]) -> io::Result<UnixStream> {
 const NAMES_OF_FILES: [&str; 3] = ["tripwire's connection", "tripwire's device", "tripwire's last files"];
 
 impl Tripwire {
-    pub fn serve(session: Session) -> io::Result<()> {
-        thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run()).map(drop)
+    fn stand_by(session: Session) -> io::Result<Standby> {
+        session.stand_by("tripwire", drop)
     }
 
     pub fn intake(&self) -> &Intake {
@@ -158,19 +157,20 @@ impl Tripwire {
         ])
     }
 
-    /// From those files. The session is to be [served](Self::serve) once the mount has been taken over.
+    /// From those files. The session is to begin once the mount has been taken over.
     pub fn inherit(
         file: impl FnMut(&str) -> io::Result<OwnedFd>,
         agreed: Agreed,
         mount: &Arc<Shared>,
-    ) -> io::Result<(Tripwire, Session)> {
+    ) -> io::Result<(Tripwire, Standby)> {
         let ([connection, device, kept], state) = (NAMES_OF_FILES.map(file), Arc::default());
         let session = Session::new(
             Connection::resume(connection?, agreed)?,
             Backing(Arc::clone(&state)),
             Staffing::OneThread,
         );
-        Ok((Wire { intake: Intake::of(&session), state }.tie(device?.into(), kept?.into(), mount), session))
+        let tripwire = Wire { intake: Intake::of(&session), state }.tie(device?.into(), kept?.into(), mount);
+        Ok((tripwire, Tripwire::stand_by(session)?))
     }
 
     pub fn pass(&self, parts: &mut Parts) {
