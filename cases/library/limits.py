@@ -1,10 +1,12 @@
 """A mount that is short of threads, or has more pages than it keeps copies of in memory."""
 
 import contextlib
+import os
 import subprocess
 
-from library.mounts import mount_by
+from library.mounts import children, mount_by
 from library.rig import MIB
+from library.waiting import soon
 
 # Root has no limit on tasks, and not every machine lets a case make a cgroup. So this stands in for `pids.max`, in the mount and in
 # all that it starts. The file LIMIT has a byte for each task that may yet be started, and there is no limit without it.
@@ -35,7 +37,14 @@ pid_t fork(void) {
 def mount_with_a_limit(cluster, name):
     library = cluster.folder / "limited.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"], input=LIMITED, text=True, check=True)
-    return mount_by(cluster, name, ["env", f"LD_PRELOAD={library}", f"LIMIT={cluster.folder}/limit"])
+    path = mount_by(cluster, name, ["env", f"LD_PRELOAD={library}", f"LIMIT={cluster.folder}/limit"])
+    # A helper that never had a thread can only make its callers wait.
+    soon(lambda: helpers_threads(cluster, path) > 8)
+    return path
+
+
+def helpers_threads(cluster, mount):
+    return sum(len(os.listdir(f"/proc/{pid}/task")) for pid in children(cluster.mounts[mount].pid, "helper"))
 
 
 @contextlib.contextmanager

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from library.commands import pinned
 from library.files import save
-from library.limits import mount_with_a_limit, room_for_tasks, write_ones
+from library.limits import helpers_threads, mount_with_a_limit, room_for_tasks, write_ones
 from library.mounts import children, helper_holder
 from library.processes import end, start, within
 from library.rig import MIB, become, case, create, on
@@ -17,10 +17,6 @@ from library.servers import rank_1_stopped
 
 # Beyond 256 MiB of pages that can be stored to, the mount has the oldest evicted.
 BEYOND_THE_BOUND = 280 * MIB
-
-
-def helpers(cluster, mount):
-    return children(cluster.mounts[mount].pid, "helper")
 
 
 def opened_and_cut(node, other, name):
@@ -66,7 +62,7 @@ def evictions_at_a_silent_rank_take_few_threads_and_hold_up_no_other_errand(clus
     assert has_read.wait(300)
     with rank_1_stopped(cluster):
         may_store.set(), time.sleep(4)
-        threads = sum(len(os.listdir(f"/proc/{pid}/task")) for pid in helpers(cluster, a))
+        threads = helpers_threads(cluster, a)
         found = within(20, find_the_new_end)
     end(mapper)
     return threads < 100 and found is True, f"the helper had {threads} threads, and a read at rank 0 was right: {found}"
@@ -101,7 +97,7 @@ def no_read_shows_zeros_while_the_helper_is_dead_and_cannot_start(cluster, _, b)
     node, wrong = mount_with_a_limit(cluster, "c"), 0
     for number in range(4):
         with ThreadPoolExecutor() as pool, room_for_tasks(cluster):
-            [os.kill(pid, signal.SIGKILL) for pid in helpers(cluster, node)]
+            [os.kill(pid, signal.SIGKILL) for pid in children(cluster.mounts[node].pid, "helper")]
             reading = pool.submit(cut_beside_a_writer, node, b, f"file{number}")
             wait([reading], timeout=2)
         wrong += not reading.result()

@@ -7,14 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from library.commands import pinned
-from library.mounts import children, denying, mount_by
+from library.limits import helpers_threads
+from library.mounts import denying, mount_by
 from library.rig import case, create, on
 from library.servers import rank_1_stopped
 from library.waiting import soon
-
-
-def helpers_threads(cluster, mount):
-    return sum(len(os.listdir(f"/proc/{pid}/task")) for pid in children(cluster.mounts[mount].pid, "helper"))
 
 
 @case("B2443")
