@@ -58,6 +58,23 @@ pub fn only_awaits_its_child(pid: u32) -> Known<bool> {
     Ok(read(pid, "wchan")?.starts_with("do_wait") && threads(pid)?.len() == 1 && children(pid)?.len() == 1)
 }
 
+/// Whether it runs one thing at a time, or waits for a child as a shell does. One that has yet to go to sleep may.
+pub fn may_await_a_child(pid: u32) -> Known<bool> {
+    Ok(children(pid)?.len() == 1 || super::is_runnable(pid)? || read(pid, "wchan")?.starts_with("do_wait"))
+}
+
+/// Whether it has one thread, and no running child but among these.
+pub fn runs_nothing_but(pid: u32, these: &[u32]) -> Known<bool> {
+    let is_running = |&other: &u32| !these.contains(&other) && has_lost_its_first_thread(other) != Ok(true);
+    Ok(threads(pid)?.len() <= 1 && !children(pid)?.iter().any(is_running))
+}
+
+/// None if it has gone, or if the session began outside the mount's namespace.
+pub fn session_of(pid: u32) -> Option<u32> {
+    let session = nix::unistd::getsid(Some(nix::unistd::Pid::from_raw(pid as i32))).ok()?;
+    Some(session.as_raw() as u32).filter(|&session| session != super::UNSEEN)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Descriptor {

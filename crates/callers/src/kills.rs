@@ -14,6 +14,12 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
+use crate::{Known, LOOK_AGAIN_AFTER, Unknown, read, read_aside};
+pub use crate::{
+    family::{may_await_a_child, runs_nothing_but, session_of},
+    states::{Fate, may_be_younger_than},
+};
+
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LOOKS_AT_ONCE: usize = 8;
 /// A thread that has not been looked at for this long has had no call waiting.
@@ -44,33 +50,49 @@ impl Default for Kills {
 }
 
 impl Kills {
-    /// A thread of which that is unknown is taken to live, and so is never let go before its answer.
-    pub async fn is_dying(&self, pid: u32) -> bool {
-        crate::is_dying(pid, false, &self.turns).await == Ok(true)
+    /// A look that fails is made again, so it is unknown only for a thread that the mount may not see.
+    pub async fn fate(&self, pid: u32) -> Known<Fate> {
+        loop {
+            match self.look(pid, false).await {
+                Err(Unknown::Failed) => sleep(LOOK_AGAIN_AFTER).await,
+                fate => return fate,
+            }
+        }
     }
 
-    /// Returns only if the thread is being killed.
-    pub async fn until_dying(&self, pid: u32) {
+    /// Returns only once the thread is seen to have such a fate, and gives that.
+    pub async fn until(&self, pid: u32, is_awaited: impl Fn(Fate) -> bool) -> Fate {
         loop {
             let look = self.watched.lock().next_look(pid, Instant::now());
             // Even a sleep that is over may take a millisecond.
             if look.due_at > Instant::now() {
                 sleep_until(look.due_at).await;
             }
-            let is_dying = crate::is_dying(pid, look.was_dying, &self.turns).await == Ok(true);
-            self.watched.lock().note_look(pid, Instant::now(), is_dying);
-            if is_dying {
-                return;
+            let fate = self.look(pid, look.was_dying).await.ok().filter(|&fate| is_awaited(fate));
+            self.watched.lock().note_look(pid, Instant::now(), fate.is_some());
+            if let Some(fate) = fate {
+                return fate;
             }
         }
     }
+
+    /// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
+    /// Thousands of threads may be waiting, so the others take turns, on threads that serve no requests.
+    async fn look(&self, pid: u32, was_dying: bool) -> Known<Fate> {
+        let status = if was_dying {
+            read(pid, "status")
+        } else {
+            let _turn = self.turns.acquire().await;
+            read_aside(pid, "status").await
+        }?;
+        Fate::of(pid, &status).await
+    }
 }
 
-/// Returns only if the thread that waits for this mount's end is being killed. The FUSE library does not say which that is,
+/// Returns only if the thread that waits for this mount's end is dying. The kernel does not say which that is,
 /// so it must be true of all that have been waiting for any mount's end since the first look, or of those that name this path.
 pub async fn until_unmounters_are_dying(path: &Path) {
     const FUNCTION: &str = "fuse_conn_destroy";
-    let turns = Semaphore::new(1);
     sleep(LOOK_EVERY).await;
     let mut waiting = crate::waiting_in(FUNCTION, None).await;
     let names_it = join_all(waiting.iter().map(|&pid| crate::unmounts(pid, path))).await;
@@ -78,7 +100,7 @@ pub async fn until_unmounters_are_dying(path: &Path) {
         waiting = zip(waiting, names_it).filter_map(|(pid, names_it)| names_it.then_some(pid)).collect();
     }
     while !waiting.is_empty() {
-        let are_dying = join_all(waiting.iter().map(|&pid| crate::is_dying(pid, false, &turns))).await;
+        let are_dying = join_all(waiting.iter().map(|&pid| crate::is_dying(pid))).await;
         if are_dying.iter().all(|&is_dying| is_dying == Ok(true)) {
             return;
         }

@@ -2,17 +2,18 @@
 
 use std::{fs, os::unix::fs::FileExt, str::FromStr, time::Duration};
 
-use tokio::sync::Semaphore;
-
 use super::{Known, Unknown, field, path, read, read_aside};
 
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const FLAGS: usize = 6;
 const EXIT_CODE: usize = 49;
 const LAST_CORE: usize = 36;
+const STARTED_AT: usize = 19;
 /// Among those flags.
+const PF_EXITING: u32 = 0x4;
 const PF_IO_WORKER: u32 = 0x10;
 const PF_DUMPCORE: u32 = 0x200;
+const PF_SIGNALED: u32 = 0x400;
 const PF_KTHREAD: u32 = 0x20_0000;
 
 /// Its line of `stat`, by one `read`. Gives the length.
@@ -61,39 +62,74 @@ fn has_memory(status: &str) -> bool {
     !field(status, "VmSize:").is_empty()
 }
 
-/// Whether a signal is about to end the thread, or is ending its process. Such a thread repeats no call.
-/// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
-/// Thousands of threads may be waiting, so the others take `turns`, on threads that serve no requests.
-pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> Known<bool> {
-    let status = if was_dying {
-        read(pid, "status")
-    } else {
-        let _turn = turns.acquire().await;
-        read_aside(pid, "status").await
-    }?;
-    // A thread gives up its memory before it closes its files.
-    let may_be_exiting = !status.is_empty() && !has_memory(&status);
-    let is_fatal = |pending| has_fatal_signal(&status, pending);
-    // When a program exits, Linux ends its other threads with a SIGKILL of their own, and the last one closes its
-    // files. So what happened to that thread says nothing of whether the job was killed.
-    Ok(is_fatal("ShdPnd:")
-        || if may_be_exiting {
-            exits_by_signal(&read_aside(pid, "stat").await?)
-        } else {
-            is_fatal("SigPnd:")
-        })
+/// What is becoming of a thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Lives,
+    /// It has asked to end.
+    Exits,
+    /// Another thread of its process has called `exit` or `execve`, for which Linux ends this one with a SIGKILL of its own.
+    /// Its call will never return, but its job has not been killed, and counts on all that it has written.
+    IsCutShort,
+    /// A signal is ending its whole process.
+    IsKilled,
+    HasGone,
 }
 
-/// `pending` names the field: the process's signals, or the thread's own.
-fn has_fatal_signal(status: &str, pending: &str) -> bool {
+impl Fate {
+    /// For a thread with this `status`.
+    pub(super) async fn of(pid: u32, status: &str) -> Known<Fate> {
+        let own = fatal_signals(status, "SigPnd:");
+        if status.is_empty() {
+            return Ok(Fate::HasGone);
+        } else if (fatal_signals(status, "ShdPnd:") | (own & !KILL)) != 0 {
+            return Ok(Fate::IsKilled);
+        } else if !has_memory(status) {
+            // A thread gives up its memory before it closes its files.
+            return Ok(Fate::of_exiting(&read_aside(pid, "stat").await?));
+        } else if own == 0 {
+            return Ok(Fate::Lives);
+        }
+        // Only the process's status tells who sent that SIGKILL. Before Linux 5.17 it shows once the first thread has ended.
+        let process = field(status, "Tgid:").parse().map_err(|_| Unknown::Hidden)?;
+        let is_killed =
+            field(status, "CoreDumping:") == "1" || exits_by_signal(&read_aside(process, "stat").await?);
+        Ok(if is_killed { Fate::IsKilled } else { Fate::IsCutShort })
+    }
+
+    fn of_exiting(stat: &str) -> Fate {
+        match stat_field::<u32>(stat, FLAGS) {
+            None => Fate::HasGone,
+            // The kernel's own threads never have any memory.
+            Some(flags) if flags & PF_EXITING == 0 => Fate::Lives,
+            Some(_) if exits_by_signal(stat) => Fate::IsKilled,
+            Some(flags) if flags & PF_SIGNALED != 0 => Fate::IsCutShort,
+            Some(_) => Fate::Exits,
+        }
+    }
+
+    /// Whether Linux is ending the thread, wherever it has got to. Such a thread repeats no call, and hears no answer.
+    pub fn is_dying(self) -> bool {
+        matches!(self, Fate::IsCutShort | Fate::IsKilled)
+    }
+}
+
+/// See [`Fate::is_dying`].
+pub async fn is_dying(pid: u32) -> Known<bool> {
+    Ok(Fate::of(pid, &read_aside(pid, "status").await?).await?.is_dying())
+}
+
+const KILL: u64 = 1 << (libc::SIGKILL - 1);
+
+/// As a mask. `pending` names the field: the process's signals, or the thread's own.
+fn fatal_signals(status: &str, pending: &str) -> u64 {
     use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
     let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
     let harmless: u64 = harmless.iter().map(|signal| 1 << (signal - 1)).sum();
     let set = |name| u64::from_str_radix(field(status, name), 16).unwrap_or(0);
     // A debugger hears of each signal first, and may let the thread go on without it.
-    let harmless =
-        if matches!(field(status, "TracerPid:"), "" | "0") { harmless } else { !(1 << (libc::SIGKILL - 1)) };
-    set(pending) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless) != 0
+    let harmless = if matches!(field(status, "TracerPid:"), "" | "0") { harmless } else { !KILL };
+    set(pending) & !(set("SigBlk:") | set("SigIgn:") | set("SigCgt:") | harmless)
 }
 
 /// A killed process closes its files after it has taken its signal. One that caught the signal says so by the custom
@@ -102,6 +138,16 @@ fn has_fatal_signal(status: &str, pending: &str) -> bool {
 fn exits_by_signal(stat: &str) -> bool {
     let code = stat_field(stat, EXIT_CODE).unwrap_or(0);
     libc::WIFSIGNALED(code) || (129..=128 + libc::SIGSYS).contains(&libc::WEXITSTATUS(code))
+}
+
+/// Whether the process may have been started within this time. It blocks while that is in `execve`.
+pub fn may_be_younger_than(pid: u32, age: Duration) -> Known<bool> {
+    const TICK: Duration = Duration::from_millis(10);
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    let then = Duration::new(now.tv_sec as u64, now.tv_nsec as u32).saturating_sub(age);
+    let ticks: u64 =
+        stat_field(&read(pid, &format!("task/{pid}/stat"))?, STARTED_AT).ok_or(Unknown::Hidden)?;
+    Ok(u128::from(ticks + 2) * TICK.as_nanos() > then.as_nanos())
 }
 
 /// Whether the thread is surely exiting, with a status that is not 0.
@@ -172,13 +218,13 @@ fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
 fn only_a_signal_that_will_kill_counts() {
     let fatal = |pending: i32, caught: i32| {
         let status = format!("ShdPnd:\t{:x}\nSigCgt:\t{:x}\n", 1 << (pending - 1), 1 << (caught - 1));
-        has_fatal_signal(&status, "ShdPnd:")
+        fatal_signals(&status, "ShdPnd:") != 0
     };
     assert!(fatal(libc::SIGTERM, libc::SIGINT));
     assert!(!fatal(libc::SIGTERM, libc::SIGTERM));
     assert!(!fatal(libc::SIGTSTP, libc::SIGINT));
     let traced = |pending: i32| {
-        has_fatal_signal(&format!("TracerPid:\t7\nShdPnd:\t{:x}\n", 1 << (pending - 1)), "ShdPnd:")
+        fatal_signals(&format!("TracerPid:\t7\nShdPnd:\t{:x}\n", 1 << (pending - 1)), "ShdPnd:") != 0
     };
     assert!(traced(libc::SIGKILL) && !traced(libc::SIGINT));
 }
@@ -187,7 +233,7 @@ fn only_a_signal_that_will_kill_counts() {
 fn only_the_status_of_the_process_says_that_an_exiting_thread_was_killed() {
     // The flags have PF_SIGNALED, as those of a program's other threads do however it ends.
     let stat = |code: i32| format!("7 (a) b) S 1 1 1 0 -1 1028 {}{code}\n", "0 ".repeat(42));
-    let killed =
-        [0, 1 << 8, libc::SIGKILL, libc::SIGSEGV | 0x80, 143 << 8].map(|code| exits_by_signal(&stat(code)));
-    assert_eq!(killed, [false, false, true, true, true]);
+    let fates =
+        [0, 1 << 8, libc::SIGKILL, libc::SIGSEGV | 0x80, 143 << 8].map(|code| Fate::of_exiting(&stat(code)));
+    assert_eq!(fates, [Fate::IsCutShort, Fate::IsCutShort, Fate::IsKilled, Fate::IsKilled, Fate::IsKilled]);
 }

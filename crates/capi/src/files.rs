@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::{
     MAX_SYMLINKS_FOLLOWED, Paths,
@@ -41,9 +42,63 @@ struct Open {
 
 impl Open {
     async fn close(&self) -> Result<()> {
-        let flushed = self.file.close_by(None, std::future::ready(true)).await;
-        self.file.outwait_passed_pages().await;
+        let flushed = self.flush(true).await;
         Ok(flushed.and(self.file.unlock_opening().await)?)
+    }
+
+    /// Unless the program `hears` of an error, this waits for held bytes as an exit does.
+    async fn flush(&self, hears: bool) -> rankfs_client::file::Result<()> {
+        let flushed = self.file.close_by(None, std::future::ready(hears)).await;
+        self.file.outwait_passed_pages().await;
+        flushed
+    }
+
+    async fn write(&self, bytes: &[u8], offset: i64) -> Result<u64> {
+        let (file, syncs) = (&self.file, self.flags & libc::O_DSYNC != 0);
+        if self.flags & libc::O_APPEND == 0 {
+            let write = async |at: u64| {
+                let place = async |skip, part| file.write_as(None, Some(at.saturating_add(skip)), part).await;
+                let written = self.write_in_parts(bytes, place).await?;
+                // The position moves only after this, so that a repeat goes to the same place.
+                if syncs {
+                    file.fsync().await?;
+                }
+                Ok(written)
+            };
+            return self.transfer(offset, write).await;
+        }
+        let append = async |_, part| {
+            if let Some(end) = file.append_as(file.opener(), part, false).await?.filter(|_| offset == -1) {
+                *self.position.lock().await = end;
+            }
+            Ok(())
+        };
+        let written = self.write_in_parts(bytes, append).await?;
+        if syncs {
+            file.save_append(file.opener()).await?;
+        }
+        Ok(written)
+    }
+
+    /// Gives `write` each part that is accepted or refused as a whole, with the count of the bytes before it. Like `write(2)`, it
+    /// fails only if none was accepted, and otherwise returns a short count and leaves the error to the next call.
+    async fn write_in_parts(
+        &self,
+        bytes: &[u8],
+        write: impl AsyncFn(u64, Bytes) -> rankfs_client::file::Result<()>,
+    ) -> Result<u64> {
+        let mut written = 0;
+        for part in bytes.chunks(rankfs_client::contents::Settings::default().max_write()) {
+            match write(written, Bytes::copy_from_slice(part)).await {
+                Ok(()) => written += part.len() as u64,
+                Err(errno) if written == 0 => {
+                    self.file.tell(None, errno);
+                    return Err(errno.into());
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(written)
     }
 
     async fn attr(&self, fs: Fs<'_>) -> Result<Attr> {
@@ -65,16 +120,20 @@ impl Open {
 pub struct Descriptors(Mutex<Slab<Arc<Open>>>);
 
 impl Descriptors {
-    /// Bytes that are held for a full store are no failure here, since the caller waits for them.
+    /// For a disconnect, which waits for room and does not tell of a full store. No lock goes before all files are closed.
     pub async fn close_all(&self) -> Result<()> {
-        let (all, mut closed) = (std::mem::take(&mut *self.0.lock()), Ok(()));
-        for (_, open) in all {
-            match open.close().await {
-                Err(Failure(libc::ENOSPC)) => {}
-                other => closed = closed.and(other),
-            }
+        let (all, mut outcomes) = (std::mem::take(&mut *self.0.lock()), Vec::new());
+        for (_, open) in &all {
+            let hears = open.file.flush().await != Err(Errno::NoSpace);
+            outcomes.push(open.flush(hears).await);
         }
-        closed
+        for (_, open) in all {
+            outcomes.push(open.file.unlock_opening().await);
+        }
+        Ok(outcomes
+            .into_iter()
+            .filter(|outcome| *outcome != Err(Errno::NoSpace))
+            .collect::<rankfs_client::file::Result<()>>()?)
     }
 }
 
@@ -189,42 +248,8 @@ extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: 
     count(async {
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
         connected(fs)?.connect_to_data_pool().await?;
-        let written = if open.flags & libc::O_APPEND != 0 {
-            let append = async |_, part: &[u8]| {
-                if let Some(end) = open.file.append(part).await?.filter(|_| offset == -1) {
-                    *open.position.lock().await = end;
-                }
-                Ok(())
-            };
-            write_in_parts(bytes, append).await?
-        } else {
-            let write = async |at: u64| {
-                write_in_parts(bytes, async |skip, part| {
-                    Ok(open.file.write(at.saturating_add(skip), part).await?)
-                })
-                .await
-            };
-            open.transfer(offset, write).await?
-        };
-        if open.flags & libc::O_DSYNC != 0 {
-            open.file.fsync().await?;
-        }
-        Ok(written)
+        open.write(bytes, offset).await
     })
-}
-
-/// Gives `write` each part that is accepted or refused as a whole, with the count of the bytes before it. Like `write(2)`, it
-/// fails only if none was accepted, and otherwise returns a short count and leaves the error to the next call.
-async fn write_in_parts(bytes: &[u8], write: impl AsyncFn(u64, &[u8]) -> Result<()>) -> Result<u64> {
-    let mut written = 0;
-    for part in bytes.chunks(rankfs_client::contents::Settings::default().max_write()) {
-        match write(written, part).await {
-            Ok(()) => written += part.len() as u64,
-            Err(failure) if written == 0 => return Err(failure),
-            Err(_) => break,
-        }
-    }
-    Ok(written)
 }
 
 #[unsafe(no_mangle)]

@@ -116,6 +116,12 @@ impl<'a> Request<'a> {
         self.opcode == Opcode::Write && self.arguments().next().is_ok_and(is_of_the_cache)
     }
 
+    /// Whether it sets a file's length.
+    pub fn is_a_truncation(&self) -> bool {
+        let sets_size = |it: wire::SetattrIn| it.valid & wire::FATTR_SIZE != 0;
+        self.opcode == Opcode::Setattr && self.arguments().next().is_ok_and(sets_size)
+    }
+
     /// As the device gave it.
     pub fn to_bytes(&self) -> Vec<u8> {
         [self.header.as_bytes(), self.body].concat()

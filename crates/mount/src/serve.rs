@@ -23,7 +23,11 @@ use tokio::sync::oneshot;
 
 use crate::{
     Options, Traits,
-    callers::{self, kills::Kills, mount_points::MountPoints},
+    callers::{
+        self,
+        kills::{Fate, Kills},
+        mount_points::MountPoints,
+    },
     fuse::{
         answer::{Answer, Fail},
         attach::canary::Canary,
@@ -33,7 +37,9 @@ use crate::{
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
     live::{
         BoundEntries, Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles,
-        Rehearsals, Streams, WriteBackTurns, locks::jobs::Jobs,
+        Rehearsals, Streams, WriteBackTurns,
+        leavers::{Writers, is_a_step},
+        locks::jobs::Jobs,
     },
     options::Atimes,
     outsiders::Shortcomings,
@@ -59,6 +65,19 @@ pub enum IfKilled {
     Abandon,
 }
 
+impl IfKilled {
+    /// The fates of its thread at which an operation is dropped. An exit or an `execve` ends a program's other threads, but its job
+    /// lives, and counts on all that it has written. So what may be passing bytes on is dropped only if the whole job is killed.
+    fn lets_go(self, opcode: Opcode) -> &'static [Fate] {
+        use Opcode::{Fallocate, Flush, Fsync, Setlk, Setlkw, Write};
+        match (self, opcode) {
+            (IfKilled::Finish, _) => &[],
+            (_, Write | Fallocate | Flush | Fsync | Setlk | Setlkw) => &[Fate::IsKilled],
+            _ => &[Fate::IsKilled, Fate::IsCutShort],
+        }
+    }
+}
+
 /// All that a mount knows.
 pub struct Shared {
     pub client: Client,
@@ -76,6 +95,7 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
+    pub writers: Writers,
     pub turns: Turns,
     pub rehearsals: Rehearsals,
     pub bound_entries: BoundEntries,
@@ -94,7 +114,7 @@ pub struct Shared {
     pub on_unmount: Mutex<Option<oneshot::Sender<mpsc::Sender<()>>>>,
     /// How many requests have become tasks, and have yet to end.
     waiting: AtomicUsize,
-    kills: Kills,
+    pub kills: Kills,
     runtime: tokio::runtime::Handle,
     bulk: Threads,
 }
@@ -121,9 +141,10 @@ impl Call {
         self.mount.page_cache.of(id)
     }
 
-    /// Whether an answer that is given now will reach the program.
+    /// Whether an answer that is given now will reach the program. To a thread that the mount may not see, giving it is all
+    /// that can be done.
     pub async fn is_listening(&self) -> bool {
-        !self.mount.kills.is_dying(self.pid).await
+        !self.mount.kills.fate(self.pid).await.is_ok_and(Fate::is_dying)
     }
 }
 
@@ -150,6 +171,7 @@ impl Shared {
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
+            writers: Writers::default(),
             turns: Turns::default(),
             rehearsals: Rehearsals::default(),
             bound_entries: BoundEntries::default(),
@@ -187,7 +209,7 @@ impl Shared {
             // The successor has its own from its start.
             kernel_checks_acls: _, hides_groups: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
             // These are empty at rest, or only save time.
-            waiting: _, closings: _, write_back_turns: _, rehearsals: _, recent_groups: _, kills: _, streams: _,
+            waiting: _, closings: _, write_back_turns: _, rehearsals: _, recent_groups: _, kills: _, streams: _, writers: _,
         } = &**self;
         kernel.pass(parts, client);
         self.pass_sealed(parts);
@@ -264,12 +286,14 @@ impl Shared {
     {
         self.serve_on(&self.runtime, IfKilled::Abandon, request, reply, |call| {
             let is_limited = call.is_over_its_limit();
-            if !self.directory_locks.may_have_any() && !is_limited {
+            let suspects = if is_a_step(request) { call.suspects(None) } else { Vec::new() };
+            if !self.directory_locks.may_have_any() && !is_limited && suspects.is_empty() {
                 return Either::Left(operation(call));
             }
             let work = Box::pin(operation(call.clone()));
             Either::Right(Box::pin(async move {
                 call.copy_directory_locks().await?;
+                call.follow_leavers(suspects).await?;
                 if is_limited { call.limited(work).await } else { work.await }
             }))
         });
@@ -347,9 +371,10 @@ impl Shared {
         } else {
             (&mut work).now_or_never()
         };
+        let lets_go = if_killed.lets_go(request.opcode());
         match outcome {
             Some(Err(Errno::Stale)) => {
-                self.spawn_wait(pid, if_killed, None, reply, Box::pin(ready(Err(Errno::Stale))))
+                self.spawn_wait(pid, lets_go, None, reply, Box::pin(ready(Err(Errno::Stale))))
             }
             Some(result) => self.finish(pid, reply, result),
             None => {
@@ -358,7 +383,7 @@ impl Shared {
                     R::IS_AWAITED && if_killed == IfKilled::Abandon && request.opcode() != Opcode::Setattr;
                 let bytes =
                     (may_be_put_back && self.directory_locks.may_have_any()).then(|| request.to_bytes());
-                self.spawn_wait(pid, if_killed, bytes, reply, work)
+                self.spawn_wait(pid, lets_go, bytes, reply, work)
             }
         }
     }
@@ -366,7 +391,7 @@ impl Shared {
     fn spawn_wait<T: Send + 'static>(
         self: &Arc<Self>,
         pid: u32,
-        if_killed: IfKilled,
+        lets_go: &'static [Fate],
         request: Option<Vec<u8>>,
         reply: impl Answer<T>,
         work: Pin<Box<impl Future<Output = Result<T>> + Send + 'static>>,
@@ -374,7 +399,7 @@ impl Shared {
         self.waiting.fetch_add(1, SeqCst);
         let mount = self.clone();
         tokio::spawn(async move {
-            mount.wait(pid, if_killed, request, reply, work).await;
+            mount.wait(pid, lets_go, request, reply, work).await;
             mount.waiting.fetch_sub(1, SeqCst);
         });
     }
@@ -388,7 +413,7 @@ impl Shared {
     async fn wait<T, R: Answer<T>>(
         &self,
         pid: u32,
-        if_killed: IfKilled,
+        lets_go: &'static [Fate],
         request: Option<Vec<u8>>,
         reply: R,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
@@ -403,7 +428,12 @@ impl Shared {
             }
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
             () = self.client.until_stopped(), if R::IS_AWAITED => rankfs_fuse::Errno::EIO,
-            () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => R::IF_KILLED,
+            fate = self.kills.until(pid, |fate| lets_go.contains(&fate)), if !lets_go.is_empty() => {
+                if fate == Fate::IsKilled && let Some(process) = self.jobs.process(pid, 0).id() {
+                    self.writers.note_let_go(process);
+                }
+                R::IF_KILLED
+            }
             // Nothing of it has been done yet, and its wait may last for hours.
             () = self.until_a_directory_holds_up_a_drain(pid), if request.is_some() => {
                 drop(work);

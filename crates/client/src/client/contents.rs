@@ -137,6 +137,16 @@ impl Client {
         self.0.driver.with(|shell, _, _| shell.contents.machine.note_writer_gone(opening, process));
     }
 
+    pub(crate) fn tell(&self, opening: OpeningId, process: Option<u32>, errno: Errno) {
+        self.0
+            .driver
+            .with(|shell, _, _| shell.contents.machine.tell(&shell.machine, opening, process, errno));
+    }
+
+    pub(crate) fn lose_stores(&self, opening: OpeningId) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.lose_stores(opening));
+    }
+
     pub(crate) fn keep_to_sealed(&self, opening: OpeningId, core: Core) {
         self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
     }

@@ -14,7 +14,6 @@ use std::{
 
 use bytes::Bytes;
 use rankfs_proto::{
-    access::Job,
     block::BlockName,
     content::{CHUNK_BYTES, Data, Extent, MAX_REWRITTEN, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
@@ -25,38 +24,12 @@ use super::{
     OpeningId, Parts, Settings,
     buffer::{Buffer, groups},
     reservations::Reserved,
+    writers::{Kind, Process, Reliance, Whose, Writer},
 };
 use crate::SessionId;
 
 /// Stands for the chunk where appended bytes will land.
 pub const LAST_CHUNK: u64 = u64::MAX;
-
-/// An opening, and one of the processes that may share it, if that is known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Writer {
-    pub opening: OpeningId,
-    pub process: Option<u32>,
-    pub job: Option<Job>,
-    /// It is the kernel, with the stores of whoever has the file mapped.
-    pub stores: bool,
-}
-
-impl Writer {
-    const FIRST: Writer = Writer::by(OpeningId(0), None);
-
-    /// Enough to tell which writes are that process's.
-    pub const fn by(opening: OpeningId, process: Option<u32>) -> Writer {
-        Writer { opening, process, job: None, stores: false }
-    }
-
-    /// None means everybody, and an unknown process may be any.
-    fn is_meant_by(self, other: Option<Writer>) -> bool {
-        other.is_none_or(|other| {
-            self.opening == other.opening
-                && self.process.zip(other.process).is_none_or(|(one, other)| one == other)
-        })
-    }
-}
 
 #[derive(Clone)]
 pub struct Piece {
@@ -67,8 +40,7 @@ pub struct Piece {
     pub extents: Vec<Extent>,
     stage: Stage,
     pub writer: Writer,
-    /// Its writer has been given the error that refuses it, and so does not count on it.
-    is_told: bool,
+    reliance: Reliance,
     /// The memory that it is charged for.
     pub cost: usize,
     /// No less than its extents hold. Each write asks for the sum, and small writes leave thousands of extents.
@@ -329,7 +301,7 @@ impl Backlog {
                 extents,
                 stage,
                 writer,
-                is_told: false,
+                reliance: Reliance::default(),
                 cost,
                 most_bytes: bytes,
                 late: None,
@@ -374,43 +346,48 @@ impl Backlog {
         self.awaited.extend(last.map(|piece| piece.serial));
     }
 
-    /// From now on, this writer's pieces, or everybody's, go beneath whatever `seen` does not include.
-    pub fn make_late(&mut self, writer: Option<Writer>, seen: Seen) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer.is_meant_by(writer));
-        own.for_each(|piece| _ = piece.late.get_or_insert(seen));
+    /// From now on, their acknowledged pieces go beneath whatever `seen` does not include.
+    pub fn make_late(&mut self, whose: Whose, seen: Seen) {
+        let own = |it: Writer| it.may_be(whose) && it.kind != Kind::Append;
+        self.pieces
+            .iter_mut()
+            .filter(|piece| own(piece.writer))
+            .for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
-    /// This writer has been given the error that refuses its pieces.
-    pub fn note_told(&mut self, writer: Writer) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer.is_meant_by(Some(writer)));
-        own.for_each(|piece| piece.is_told = true);
+    /// For news of the writers of these pieces.
+    pub fn reliances(&mut self, is_meant: impl Fn(Writer) -> bool) -> impl Iterator<Item = &mut Reliance> {
+        self.pieces.iter_mut().filter(move |piece| is_meant(piece.writer)).map(|piece| &mut piece.reliance)
     }
 
-    pub fn note_all_told(&mut self) {
-        self.pieces.iter_mut().for_each(|piece| piece.is_told = true);
-    }
-
-    /// Whether this writer, or any, is still there and has had no error since it wrote one of the pieces.
-    pub fn is_counted_on_by(&self, writer: Option<Writer>) -> bool {
-        let mut own =
-            self.pieces.iter().filter(|piece| piece.writer.stores || piece.writer.is_meant_by(writer));
-        own.any(|piece| !piece.is_told && piece.late.is_none())
+    /// Whether one of these is still there, and has had no error since it wrote one of the pieces.
+    pub fn is_counted_on_by(&self, whose: Whose) -> bool {
+        self.accepted().any(|piece| piece.reliance.is_counted_on(piece.writer, whose))
     }
 
     /// Whether any accepted write is in it whose writer has had no error since, be that one there or gone.
     pub fn has_unrefused_writes(&self) -> bool {
-        self.pieces.iter().any(|piece| !piece.is_told && !piece.is_conditional())
+        self.accepted().any(|piece| piece.reliance.is_unrefused(piece.writer))
+    }
+
+    /// Whether any must land before this process gives up a lock.
+    pub fn must_be_handed_over(&self, by: Process) -> bool {
+        self.accepted().any(|piece| piece.reliance.must_be_handed_over(piece.writer, by))
+    }
+
+    fn accepted(&self) -> impl Iterator<Item = &Piece> {
+        self.pieces.iter().filter(|piece| !piece.is_conditional())
     }
 
     pub fn has_stores(&self) -> bool {
-        self.pieces.iter().any(|piece| piece.writer.stores)
+        self.pieces.iter().any(|piece| piece.writer.stores())
     }
 
     /// A store never makes a file longer. This is the file's end, if another client has moved that to before some of them.
     pub fn end_before_stores(&self, committed_size: u64) -> Option<u64> {
-        let stores = self.pieces.iter().filter(|piece| piece.writer.stores);
+        let stores = self.pieces.iter().filter(|piece| piece.writer.stores());
         let reach = stores.filter_map(|piece| piece.extents.last()).map(Extent::end).max()?;
-        let end = self.grown_by(self.pieces.iter().filter(|piece| !piece.writer.stores), committed_size);
+        let end = self.grown_by(self.pieces.iter().filter(|piece| !piece.writer.stores()), committed_size);
         (end < reach).then_some(end)
     }
 
@@ -655,7 +632,7 @@ impl Backlog {
     /// By these pieces, and then the buffers.
     fn grown_by<'a>(&'a self, pieces: impl Iterator<Item = &'a Piece>, size: u64) -> u64 {
         let pieces = pieces.map(|piece| (piece.chunk, &piece.extents[..]));
-        let buffers = self.buffers.iter().filter(|((_, writer), _)| !writer.stores);
+        let buffers = self.buffers.iter().filter(|((_, writer), _)| !writer.stores());
         let buffers = buffers.map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
         pieces.chain(buffers).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
     }

@@ -21,12 +21,13 @@ use rankfs_proto::{
 
 use super::{
     Contents, Done, OpId, Output,
-    backlog::{LAST_CHUNK, Piece, Writer},
+    backlog::{LAST_CHUNK, Piece},
     failures::Failure,
     faults::as_loss,
     file::{Committer, Rider, Writers},
     ops::Running,
     outbox::{Purpose, new_attr},
+    writers::Whose,
 };
 use crate::{
     Error, Extents, Lost, Read, Value,
@@ -37,11 +38,11 @@ use crate::{
 const SHARED_FOR: Duration = Duration::from_secs(1);
 
 impl Contents {
-    pub(super) fn make_late(&mut self, ino: Ino, writer: Option<Writer>) {
+    pub(super) fn make_late(&mut self, ino: Ino, whose: Whose) {
         self.hurry(ino);
         let file = self.woken(ino);
         if !Breach::LateOnTop.planted() {
-            file.backlog.make_late(writer, Seen { late: true, ..file.seen() });
+            file.backlog.make_late(whose, Seen { late: true, ..file.seen() });
         }
         self.abandon_unconditional_commit(ino);
         // Somebody may wait for room only on that writer's behalf.

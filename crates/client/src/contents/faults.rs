@@ -6,7 +6,11 @@
 
 use rankfs_proto::{Errno, Ino, mark};
 
-use super::{Contents, IfHeld, Op, backlog::Writer, ops::Running};
+use super::{
+    Contents, IfHeld, Op,
+    ops::Running,
+    writers::{Reliance, Whose},
+};
 use crate::machine::ClientMachine;
 
 /// What callers are told of writes that were refused with this.
@@ -28,7 +32,7 @@ impl Contents {
         let backlog = &self.files[&ino].backlog;
         // Damage and keys can be mended. Any other refusal, as by a seal, is held only until a living writer has heard of it.
         let is_kept =
-            backlog.is_counted_on_by(None) || (errno == Errno::Io && backlog.has_unrefused_writes());
+            backlog.is_counted_on_by(Whose::All) || (errno == Errno::Io && backlog.has_unrefused_writes());
         // A stale file has been purged.
         if errno == Errno::Stale || !is_kept {
             return self.lose_from(ino, serial, errno);
@@ -50,22 +54,18 @@ impl Contents {
         }
     }
 
-    /// For an operation that has failed. If that was for a fault, its caller no longer counts on what it has written.
-    pub(super) fn tell_of_fault(&mut self, run: &Running, errno: Errno) {
+    /// For an operation that has failed. If that was for a fault, its opening fails for good.
+    pub(super) fn spoil_opening(&mut self, run: &Running, errno: Errno) {
         let Some(ino) = run.ino().filter(|ino| self.fault_of(*ino) == Some(errno)) else { return };
-        let (opening, process) = match run.op {
+        let opening = match run.op {
             Op::FlushBy { if_held: IfHeld::Fail, .. } => return,
-            Op::FlushBy { opening, process, .. } => (opening, process),
-            Op::Write { opening, ref caller, .. }
-            | Op::Append { opening, ref caller, .. }
-            | Op::Fsync { opening, ref caller } => (opening, caller.process),
-            Op::Flush { opening } => (opening, None),
+            Op::FlushBy { opening, .. }
+            | Op::Write { opening, .. }
+            | Op::Append { opening, .. }
+            | Op::Fsync { opening, .. }
+            | Op::Flush { opening } => opening,
             _ => return,
         };
-        // The error of an exit or a release reaches nobody.
-        if !matches!(run.op, Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. }) {
-            self.note_told(ino, Writer::by(opening, process));
-        }
         // Another writer may keep the bytes held until they land, but no later call may take this error back.
         if self.files[&ino].backlog.has_writes_of(opening) || run.syncs() {
             self.openings.entry(opening).and_modify(|opening| _ = opening.failed.get_or_insert(errno));
@@ -83,18 +83,19 @@ impl Contents {
             {
                 Some(true)
             }
-            // It would otherwise wait for itself. It learns of the loss by failing.
+            // A program that has its client to itself would otherwise wait for itself. It learns of the loss by failing.
             Op::Read { opening, .. } => {
-                self.woken(ino).backlog.note_told(Writer::by(opening, None));
+                let own = self.woken(ino).backlog.reliances(|it| !it.stores() && it.is(opening, None));
+                own.for_each(|it| it.note_told(None));
                 // No living writer will bring a killed job's to an end.
                 let file = &self.files[&ino];
-                (file.is_awaited_by(None) || !file.backlog.has_unrefused_writes()).then_some(false)
+                (file.is_awaited_by(Whose::All) || !file.backlog.has_unrefused_writes()).then_some(false)
             }
             // A killed job's lock stays until its bytes have landed, or have gone with their file.
-            Op::HandOver { .. } if !file.is_awaited_by(None) => Some(false),
+            Op::HandOver { .. } if !file.is_awaited_by(Whose::All) => Some(false),
             // The client is ending, and says what it has lost.
             Op::CommitAll => {
-                self.woken(ino).backlog.note_all_told();
+                self.woken(ino).backlog.reliances(|_| true).for_each(Reliance::give_up);
                 Some(false)
             }
             _ => None,
@@ -111,7 +112,7 @@ impl Contents {
         let Some(errno) = self.fault_of(ino).filter(|_| file.is_refused()) else { return };
         let is_for_a_killed_job =
             errno == Errno::Io && !file.is_removed && file.backlog.has_unrefused_writes();
-        if !(file.is_awaited_by(None) || is_for_a_killed_job) || client.has_stopped() {
+        if !(file.is_awaited_by(Whose::All) || is_for_a_killed_job) || client.has_stopped() {
             self.lose_from(ino, 0, errno);
         }
     }

@@ -14,10 +14,10 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rankfs_proto::{Errno, Ino, Instant, RankId, content::Extent, mark, probe::Breach};
 
 use super::{
-    Contents, OpId,
-    backlog::Writer,
+    Contents, OpId, OpeningId,
     file::File,
     outbox::{Purpose, new_attr},
+    writers::{Process, Reliance, Whose},
 };
 use crate::{Error, Read, Value, machine::ClientMachine};
 
@@ -76,9 +76,9 @@ impl File {
         self.is_held() && self.hold.as_ref().is_some_and(is_final)
     }
 
-    /// Whether this writer, or any, would go on in the belief that its held bytes are in the file.
-    pub fn is_awaited_by(&self, writer: Option<Writer>) -> bool {
-        self.hold.is_some() && !self.is_removed && self.backlog.is_counted_on_by(writer)
+    /// Whether one of these would go on in the belief that its held bytes are in the file.
+    pub fn is_awaited_by(&self, whose: Whose) -> bool {
+        self.hold.is_some() && !self.is_removed && self.backlog.is_counted_on_by(whose)
     }
 
     pub fn may_commit(&self) -> bool {
@@ -159,7 +159,7 @@ impl Contents {
             file.backlog.end_before_stores(file.seen().size).filter(|_| file.is_between_commits())
         {
             self.upload_again_from(ino, 0);
-            let pieces = self.woken(ino).backlog.truncate(|piece| piece.writer.stores, end);
+            let pieces = self.woken(ino).backlog.truncate(|piece| piece.writer.stores(), end);
             self.discard(ino, pieces);
             self.wake_waiters(ino);
         }
@@ -275,7 +275,7 @@ impl Contents {
         if hold.fault.is_some() && matches!(answer, Err(Error::Refused(_) | Error::Restored | Error::Closed))
         {
             // The client is shut out, so the writer's job can take no further step.
-            backlog.note_all_told();
+            backlog.reliances(|_| true).for_each(Reliance::give_up);
         }
         *is_removed = shows_removal(answer);
         hold.stage = if tries && hold.cuts.is_empty() {
@@ -292,11 +292,17 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    /// The writer has been given the error.
-    pub(super) fn note_told(&mut self, ino: Ino, writer: Writer) {
-        if self.has_backlog(ino) {
+    /// Says that this process's program has had the error of a write, a sync or a close. If that is what refuses the file's
+    /// bytes, it no longer counts on those that it has written so far.
+    pub fn tell(&mut self, client: &ClientMachine, opening: OpeningId, process: Process, errno: Errno) {
+        let Some(ino) = self.openings.get(&opening).map(|it| it.file.ino) else { return };
+        if self.has_backlog(ino) && (errno == Errno::NoSpace || self.fault_of(ino) == Some(errno)) {
             self.hurry(ino);
-            self.woken(ino).backlog.note_told(writer);
+            self.woken(ino)
+                .backlog
+                .reliances(|it| it.is(opening, process))
+                .for_each(|it| it.note_told(process));
+            self.review_fault(client, ino);
             self.wake_waiters(ino);
         }
     }

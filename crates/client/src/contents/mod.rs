@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `ops`, `reads` | what callers ask for, each run again from its start whenever something that it waits for happens |
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
+//! | `writers` | whose those are, and who still counts on them |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `faults` | the same for bytes that are refused for any other reason, such as damage |
@@ -45,6 +46,7 @@ mod stop;
 mod succession;
 mod transfer;
 mod uploads;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,7 +54,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId};
 
 use self::{
-    backlog::{Backlog, Writer},
+    backlog::Backlog,
     failures::Failures,
     fetcher::{Fetcher, Reader},
     file::{File, Opening},
@@ -63,6 +65,7 @@ use self::{
     reservations::Reservations,
     shares::{Lines, Pool},
     transfer::Finished,
+    writers::{Process, Reliance, Whose},
 };
 pub use self::{
     op::*,
@@ -214,23 +217,34 @@ impl Contents {
         let Some(opening) = self.openings.remove(&id) else { return };
         self.streams -= usize::from(opening.read_ahead.is_streaming());
         let ino = opening.file.ino;
-        let file = self.woken(ino);
-        file.openings.remove(&id);
-        if file.backlog.has_writes_of(id) {
-            self.make_late(ino, Some(Writer::by(id, None)));
+        self.woken(ino).openings.remove(&id);
+        let file = &self.files[&ino];
+        // The kernel sends a mapping's stores through any of the file's openings.
+        let ends_stores =
+            file.backlog.has_stores() && file.openings.iter().all(|other| self.openings[other].is_read_only);
+        if ends_stores || file.backlog.has_writes_of(id) {
+            self.make_late(ino, if ends_stores { Whose::All } else { Whose::Opening(id) });
+            let closed = self
+                .woken(ino)
+                .backlog
+                .reliances(|it| if it.stores() { ends_stores } else { it.opening == id });
+            closed.for_each(Reliance::close);
         }
     }
 
-    /// The process has been killed while it was closing the opening. Its writes become late ones, as if it had abandoned a flush.
-    pub fn note_writer_gone(&mut self, id: OpeningId, process: Option<u32>) {
+    /// The process has been killed, or has closed the opening without waiting for its writes. So its job may be run again
+    /// elsewhere, and they go beneath whatever others commit from now on.
+    pub fn note_writer_gone(&mut self, id: OpeningId, process: Process) {
         let Some(ino) = self.openings.get(&id).map(|opening| opening.file.ino) else { return };
-        if self.files[&ino].backlog.has_writes_of(id) {
-            self.make_late(ino, Some(Writer::by(id, process)));
+        let backlog = &self.files[&ino].backlog;
+        if backlog.has_writes_of(id) || backlog.has_stores() {
+            self.make_late(ino, Whose::Process(id, process));
+            self.woken(ino).backlog.reliances(|it| it.is(id, process)).for_each(|it| it.note_gone(process));
         }
     }
 
     pub fn submit(&mut self, now: Now, client: &mut ClientMachine, op: Op, id: OpId) {
-        self.now = now;
+        self.now = client.wall_clock().correct(now);
         if client.has_stopped() {
             return self.outbox.push(Output::Done { op: id, result: Err(Errno::Io) });
         }
@@ -262,11 +276,12 @@ impl Contents {
             if let Some(serial) = running.unplaced_append() {
                 file.backlog.make_conditional(serial..=serial, file.seen());
             }
-            if file.rider.as_ref().is_some_and(|rider| rider.op == id) {
+            if running.unplaced_append().is_some() || file.rider.as_ref().is_some_and(|rider| rider.op == id)
+            {
                 self.abandon_unconditional_commit(ino);
             }
-            if let Some(writer) = running.flushes() {
-                self.make_late(ino, Some(writer));
+            if let Some((opening, process)) = running.flushes() {
+                self.note_writer_gone(opening, process);
             }
         }
     }
@@ -323,7 +338,7 @@ impl Contents {
 
     /// Does all that can be done, and says when it must be called again at the latest.
     pub fn poll(&mut self, now: Now, client: &mut ClientMachine) -> Instant {
-        self.now = now;
+        self.now = client.wall_clock().correct(now);
         let rested = self.reservations.tick(now.instant);
         while let Some(&(_, ino)) = self.due.first().filter(|(due, _)| *due <= now.instant) {
             self.hurry(ino);

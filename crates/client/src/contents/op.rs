@@ -18,19 +18,22 @@ pub struct OpeningId(pub(super) u64);
 /// Names an [`Op`]. The caller chooses it, and never uses one twice.
 pub type OpId = u64;
 
-/// Each gets exactly one [`Output::Done`], unless it is abandoned first.
+/// Each gets exactly one [`Output::Done`], unless it is abandoned first. If a program is given the error of a write or an `fsync`,
+/// [say so](super::Contents::tell).
 #[derive(Clone, Debug)]
 pub enum Op {
     /// Without an offset it appends. It is acknowledged once the bytes are buffered, all of them or none.
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// The same for bytes that their program has been told are written. A full store does not refuse them. If they cannot be held, it waits.
-    WriteAccepted { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
+    WriteAccepted { opening: OpeningId, caller: Caller, offset: u64, data: Bytes },
     /// The same for stores through a mapping, which never make the file longer.
     WriteBack { opening: OpeningId, caller: Caller, offset: u64, data: Bytes },
     /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before
     /// any change that its client has not seen.
-    Append { opening: OpeningId, caller: Caller, data: Bytes },
+    ///
+    /// It is refused whole or lands whole. So if it `is_begun`, as its first parts have been answered, it waits for room.
+    Append { opening: OpeningId, caller: Caller, data: Bytes, is_begun: bool },
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
     /// Only its caller can make them anew, so it waits for as long as they are held.
@@ -64,11 +67,12 @@ pub enum Op {
     Commit { file: Ino },
     /// The same before a lock changes hands. It waits for room on behalf of writers who have had no error. What is
     /// still held after that goes beneath the next owner's writes.
-    HandOver { file: Ino },
+    HandOver { file: Ino, by: Option<u32> },
     /// Waits until every write and every other change so far is safe. If the caller gets its error, tell
     /// [`Contents::hear_sync`](super::Contents::hear_sync).
     Sync { caller: Caller },
-    /// Commits every file's writes so far, however long they must wait for room.
+    /// For a client that is ending. It commits every file's writes so far, however long they must wait for room, and gives up
+    /// those that are held for a fault.
     CommitAll,
 }
 
@@ -95,10 +99,10 @@ pub enum IfHeld {
     Fail,
     /// It fails, and its process hears that and is done with the opening. So that process's writes become late ones.
     Tell,
-    /// Nobody would hear of a failure. So it waits for room, unless its process has had the error
-    /// since it last wrote, or the file has been removed.
+    /// It waits for room unless the file has been removed. It is nobody's call, so abandoning it has no effect.
     Wait,
-    /// The same for a process that is done with the opening. The writes that it does not wait for become late ones.
+    /// Its process is done with the opening, and would not hear of a failure. So it waits for room, unless that has had the error
+    /// since it last wrote, or the file has been removed. The writes that it does not wait for become late ones.
     Exit,
 }
 

@@ -15,10 +15,10 @@ use rankfs_proto::{
 
 use super::{
     Contents, Done, IfHeld, Op, OpId, OpeningId, Output,
-    backlog::Writer,
     file::{Opening, Rider},
     outbox::{Purpose, new_attr},
     reads::Reading,
+    writers::{Process, Whose},
 };
 use crate::{
     Error, Read, Value,
@@ -135,14 +135,15 @@ impl Running {
 
     pub fn ino(&self) -> Option<Ino> {
         match self.op {
-            Op::Commit { file } | Op::HandOver { file } => Some(file),
+            Op::Commit { file } | Op::HandOver { file, .. } => Some(file),
             _ => self.target.as_ref().map(|(file, _)| file.ino),
         }
     }
 
     /// Whose writes it is waiting to see committed.
-    pub fn flushes(&self) -> Option<Writer> {
-        let (opening, process) = match self.op {
+    pub fn flushes(&self) -> Option<(OpeningId, Process)> {
+        Some(match self.op {
+            Op::FlushBy { if_held: IfHeld::Wait, .. } => return None,
             Op::Flush { opening } => (opening, None),
             Op::FlushBy { opening, process, .. } => (opening, process),
             Op::Fsync { opening, ref caller } => (opening, caller.process),
@@ -157,8 +158,7 @@ impl Running {
                 (opening, caller.process)
             }
             _ => return None,
-        };
-        Some(Writer::by(opening, process))
+        })
     }
 
     /// The piece of an append that has not been acknowledged.
@@ -217,14 +217,14 @@ impl Contents {
         let mut running = self.ops.remove(&id).expect("it was just there");
         let (run, nothing) = (&mut running, |()| Done::Nothing);
         let result = match run.op.clone() {
-            Op::WriteBack { opening, caller, offset, data } => {
+            Op::WriteBack { opening, caller, offset, data }
+            | Op::WriteAccepted { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), Some(offset), &data).map(nothing)
             }
-            Op::Write { opening, caller, offset, data }
-            | Op::WriteAccepted { opening, caller, offset, data } => {
+            Op::Write { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
-            Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
+            Op::Append { opening, caller, data, .. } => self.append(client, run, (opening, &caller), &data),
             Op::Rewrite { opening, seen, offset, data, changed, writer } => {
                 let caller = writer.unwrap_or_else(|| run.caller().clone());
                 self.rewrite(client, run, (opening, &caller), seen, (offset, &data), changed).map(nothing)
@@ -239,16 +239,12 @@ impl Contents {
             }
             Op::SetAttr { set, .. } => self.setattr(client, run, set).map(Done::Attr),
             Op::Commit { .. } | Op::CommitAll => self.committed(run).map(nothing),
-            Op::HandOver { file } => self.hand_over(run, file).map(nothing),
+            Op::HandOver { file, .. } => self.hand_over(run, file).map(nothing),
             Op::Sync { caller } => self.sync(run, caller).map(nothing),
         };
-        match result {
-            Err(Stop::Fail(Errno::NoSpace)) => self.on_told_of_full_store(&running),
-            Err(Stop::Fail(errno)) => self.tell_of_fault(&running, errno),
-            _ => {}
-        }
-        if let Err(Stop::Fail(_)) = result {
-            self.on_failed_close(&running);
+        if let Err(Stop::Fail(errno)) = result {
+            self.spoil_opening(&running, errno);
+            self.on_failed_close(client, &running, errno);
         }
         match result {
             Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
@@ -257,20 +253,16 @@ impl Contents {
         }
     }
 
-    fn on_told_of_full_store(&mut self, run: &Running) {
-        let writer = match run.op {
-            Op::Write { opening, ref caller, .. }
-            | Op::Append { opening, ref caller, .. }
-            | Op::Fsync { opening, ref caller } => Writer::by(opening, caller.process),
-            Op::FlushBy { opening, process, if_held: IfHeld::Tell } => Writer::by(opening, process),
-            _ => return,
-        };
-        self.note_told(run.file().ino, writer);
-    }
-
     /// Its process leaves held bytes behind, and may be run again while another keeps the opening. It has had their error, so
     /// no wait ends that anybody counts on. A file with no name is the exception to that, and no rerun can open one.
-    fn on_failed_close(&mut self, run: &Running) {
+    fn on_failed_close(&mut self, client: &ClientMachine, run: &Running, errno: Errno) {
+        match run.op {
+            Op::FlushBy { opening, process, if_held: IfHeld::Tell } => {
+                self.tell(client, opening, process, errno)
+            }
+            Op::Flush { opening } if errno != Errno::NoSpace => self.tell(client, opening, None, errno),
+            _ => {}
+        }
         if let Op::FlushBy { opening, process, if_held: IfHeld::Tell | IfHeld::Exit } = run.op
             && self.files.get(&run.file().ino).is_some_and(|file| !file.is_removed)
         {
@@ -344,7 +336,7 @@ impl Contents {
             run.last_piece = Some(self.hurry(ino));
         }
         let flushed = self.flush(run, opening);
-        if let (Err(Stop::Fail(Errno::NoSpace)), Some(serial)) = (&flushed, run.unplaced_append()) {
+        if let (Err(Stop::Fail(_)), Some(serial)) = (&flushed, run.unplaced_append()) {
             // Its caller may well append the same record again.
             self.withdraw(run.file().ino, serial);
         }
@@ -412,7 +404,7 @@ impl Contents {
         if offset.unwrap_or(size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
             return Err(Errno::FileTooBig.into());
         }
-        if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
+        if matches!(run.op, Op::Write { .. } | Op::Append { is_begun: false, .. }) {
             if self.fault_of(run.file().ino).is_some() {
                 self.committed(run)?;
                 run.barriers = None;
@@ -542,7 +534,7 @@ impl Contents {
 
     fn hand_over(&mut self, run: &mut Running, ino: Ino) -> Step<()> {
         if !self.committed_unless_held(run)? {
-            self.make_late(ino, None);
+            self.make_late(ino, Whose::All);
         }
         Ok(())
     }
@@ -689,12 +681,18 @@ impl Contents {
                 let gives_up = match run.op {
                     _ if passes.is_some() => passes == Some(true),
                     Op::Read { .. } if fault.is_none() => file.is_held(),
-                    Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. } => {
-                        file.is_refused() && !file.is_awaited_by(run.flushes())
+                    Op::FlushBy { if_held: IfHeld::Wait, .. } => {
+                        file.is_refused() && !file.is_awaited_by(Whose::All)
+                    }
+                    Op::FlushBy { opening, process, if_held: IfHeld::Exit } => {
+                        file.is_refused() && !file.is_awaited_by(Whose::Process(opening, process))
                     }
                     // The next holder of a lock counts on a killed writer's bytes too.
-                    Op::HandOver { .. } => {
-                        file.is_refused() && (file.is_removed || !file.backlog.has_unrefused_writes())
+                    Op::HandOver { by, .. } => {
+                        file.is_refused() && (file.is_removed || !file.backlog.must_be_handed_over(by))
+                    }
+                    Op::Append { is_begun: true, .. } if fault.is_none() => {
+                        file.is_refused() && file.is_removed
                     }
                     Op::Rewrite { writer: None, .. } => file.is_refused() && file.is_removed,
                     Op::CommitAll => false,

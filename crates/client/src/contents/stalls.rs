@@ -11,7 +11,8 @@
 use rankfs_proto::{Errno, Ino, Instant};
 
 use super::{
-    Contents, Op,
+    Contents, Op, OpeningId,
+    failures::Failure,
     full::{REST, shows_removal},
     ops::{Running, Stop},
     outbox::Purpose,
@@ -22,7 +23,10 @@ impl Contents {
     /// For a write that held bytes keep out of its file's backlog. It fails with their error, unless it is too late for that.
     pub(super) fn refuse_or_stall(&mut self, run: &Running, errno: Errno) -> Stop {
         let ino = run.file().ino;
-        if matches!(run.op, Op::Write { .. } | Op::Append { .. } | Op::Rewrite { writer: Some(_), .. }) {
+        if matches!(
+            run.op,
+            Op::Write { .. } | Op::Append { is_begun: false, .. } | Op::Rewrite { writer: Some(_), .. }
+        ) {
             return errno.into();
         }
         if self.files[&ino].is_removed {
@@ -40,6 +44,15 @@ impl Contents {
             self.report_loss(ino, &openings, Errno::Io);
         }
         Errno::Io.into()
+    }
+
+    /// For a write-back that has failed before its bytes were buffered. They may have been stored through this opening.
+    pub fn lose_stores(&mut self, id: OpeningId) {
+        let Some(opening) = self.openings.get(&id).filter(|it| it.failed.is_none()) else { return };
+        let (ino, job) = (opening.file.ino, opening.caller.job());
+        self.note_failure(ino, job.into_iter().collect(), Failure::Lost(Errno::Io));
+        self.report_loss(ino, &[id].into(), Errno::Io);
+        self.wake_waiters(ino);
     }
 
     /// Asks whether the stalled files still have names, each once in a rest.

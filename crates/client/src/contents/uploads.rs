@@ -5,12 +5,13 @@ use rand::Rng;
 use rankfs_proto::{Caller, Core, Errno, Ino, block::BlockKey, content::Extent, mark};
 
 use super::{
-    Contents, OpeningId, Output, Parts, Transfer,
-    backlog::{Backlog, Writer},
+    Contents, Op, OpeningId, Output, Parts, Transfer,
+    backlog::Backlog,
     ops::Running,
     reservations::{Reserved, Taker},
     shares::Share,
     transfer::{Job, NewBlock, Upload},
+    writers::{Kind, Writer},
 };
 use crate::machine::ClientMachine;
 
@@ -47,9 +48,12 @@ impl Contents {
             file.due.replace(due).inspect(|&later| _ = self.due.remove(&(later, ino)));
             self.due.insert((due, ino));
         }
-        // Appends stay together. Being late costs them only what a later truncation would take anyway.
-        let (process, stores) = (offset.and(caller.process), run.writes_back());
-        let writer = Writer { opening, process, job: caller.job(), stores };
+        let (kind, process) = match run.op {
+            _ if run.writes_back() => (Kind::Stores, None),
+            Op::Append { .. } => (Kind::Append, caller.process),
+            _ => (Kind::Write, caller.process),
+        };
+        let writer = Writer { opening, process, job: caller.job(), kind };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);

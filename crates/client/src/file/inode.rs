@@ -44,9 +44,9 @@ impl Inode {
     }
 
     /// Before a lock changes hands.
-    pub async fn commit(&self) {
+    pub async fn commit(&self, by: Option<u32>) {
         let file = self.handle.ino;
-        _ = self.shared.client.perform_if_written(file, Op::HandOver { file }).await;
+        _ = self.shared.client.perform_if_written(file, Op::HandOver { file, by }).await;
     }
 }
 

@@ -50,6 +50,11 @@ const LOOK_FOR_DRAINS_EVERY: Duration = Duration::from_secs(1);
 pub trait Job: Clone + Send + Sync + 'static {
     /// Makes all that they have written visible everywhere.
     fn pass_on(&self) -> impl Future<Output = Result<()>> + Send;
+
+    /// The one that gives the lock up, if the client serves several.
+    fn process(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// A program that has a client to itself is one job.
@@ -57,7 +62,7 @@ impl Job for Files {
     async fn pass_on(&self) -> Result<()> {
         let written: Vec<_> = self.0.client.contents(|contents| contents.written().collect());
         let passed_on = written.into_iter().map(async |ino| {
-            self.hand_over(ino).await;
+            self.hand_over(ino, None).await;
             // That goes on without bytes whose writer has had an error, and the unlock must not hide it.
             self.commit_to_name(&Caller::root(), ino).await
         });
@@ -214,7 +219,7 @@ impl File {
             }
             // The lock goes whatever became of the writes, but its holder must not think that it has passed them on.
             self.unlock(job, Selection::Range(lock)).await?;
-            return self.flush().await;
+            return self.flush_by(job.process()).await;
         }
         self.inode.follow_drains();
         let owners_turn = self.inode.owners_turn((lock.family, lock.owner)).await;
@@ -222,7 +227,7 @@ impl File {
             job.pass_on().await?;
         }
         let turn = self.inode.locks.turn.clone().lock_owned().await;
-        self.inode.commit().await;
+        self.inode.commit(job.process()).await;
         let (inode, caller, opening) = (self.inode.clone(), self.caller.clone(), self.locker.id);
         {
             // Under one guard, so that the opening's end either sees the request or is seen by it.
@@ -389,7 +394,7 @@ impl File {
                 owners_turns.push(inode.owners_turn(owner).await);
             }
             let passed_on = job.pass_on().await;
-            inode.unlock(&caller, selection).await.and(passed_on)
+            inode.unlock(&caller, job.process(), selection).await.and(passed_on)
         })
         .await
     }
@@ -491,9 +496,9 @@ impl Inode {
         taken
     }
 
-    async fn unlock(&self, caller: &Caller, selection: Selection) -> Result<()> {
+    async fn unlock(&self, caller: &Caller, by: Option<u32>, selection: Selection) -> Result<()> {
         let _turn = self.locks.unlock_turn.lock().await;
-        self.commit().await;
+        self.commit(by).await;
         let unlocks = self.locks.table.lock().unlocks(selection);
         for unlock in unlocks {
             self.ask(caller, unlock, 0).await?;

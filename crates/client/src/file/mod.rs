@@ -368,11 +368,11 @@ impl Files {
     }
 
     /// The same before a lock is given up. See [`Op::HandOver`].
-    pub async fn hand_over(&self, file: Ino) {
-        _ = self.0.client.perform_if_written(file, Op::HandOver { file }).await;
+    pub async fn hand_over(&self, file: Ino, by: Option<u32>) {
+        _ = self.0.client.perform_if_written(file, Op::HandOver { file, by }).await;
     }
 
-    /// Commits every file's writes, however long they must wait for room.
+    /// For a client that is ending. See [`Op::CommitAll`].
     pub async fn commit_all(&self) {
         _ = self.0.client.perform(Op::CommitAll).await;
     }

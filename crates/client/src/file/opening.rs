@@ -132,7 +132,9 @@ impl File {
     pub async fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
         let most = Settings::default().max_write();
         for (part, skip) in data.chunks(most).zip((0..).step_by(most)) {
-            self.write_as(None, Some(offset.saturating_add(skip)), Bytes::copy_from_slice(part)).await?;
+            let written =
+                self.write_as(None, Some(offset.saturating_add(skip)), Bytes::copy_from_slice(part));
+            written.await.inspect_err(|&errno| self.tell(None, errno))?;
         }
         Ok(())
     }
@@ -143,30 +145,44 @@ impl File {
     pub async fn append(&self, data: &[u8]) -> Result<Option<u64>> {
         let mut end = None;
         for part in data.chunks(Settings::default().max_write()) {
-            let (caller, data) = (self.caller.clone(), Bytes::copy_from_slice(part));
-            if let Done::EndsAt(at) = self.perform(Op::Append { opening: self.opening, caller, data }).await?
-            {
-                end = Some(at);
-            }
+            let appended = self.append_as(&self.caller, Bytes::copy_from_slice(part), false);
+            end = appended.await.inspect_err(|&errno| self.tell(None, errno))?;
         }
         Ok(end)
     }
 
+    /// One such append, with no copy. See [`Op::Append`].
+    pub async fn append_as(&self, writer: &Caller, data: Bytes, is_begun: bool) -> Result<Option<u64>> {
+        let done = self.perform(Op::Append { opening: self.opening, caller: writer.clone(), data, is_begun });
+        Ok(if let Done::EndsAt(end) = done.await? { Some(end) } else { None })
+    }
+
     /// One write of up to 16 MiB, with no copy. Without an offset it appends. `writer` is whoever has the descriptor
-    /// now, if that is known, since set-id bits are cleared unless root writes.
+    /// now, if that is known, since set-id bits are cleared unless root writes. If its program gets the error, [say so](Self::tell).
     pub async fn write_as(&self, writer: Option<&Caller>, offset: Option<u64>, data: Bytes) -> Result<()> {
-        let caller = writer.unwrap_or(&self.caller).clone();
-        let opening = self.opening;
+        let caller = writer.unwrap_or(&self.caller);
         match offset {
-            Some(_) => self.run(Op::Write { opening, caller, offset, data }).await,
+            Some(_) => {
+                self.run(Op::Write { opening: self.opening, caller: caller.clone(), offset, data }).await
+            }
             // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
-            None => self.run(Op::Append { opening, caller, data }).await,
+            None => self.append_as(caller, data, false).await.map(drop),
         }
     }
 
+    /// See [`Contents::tell`](crate::contents::Contents::tell).
+    pub fn tell(&self, process: Option<u32>, errno: Errno) {
+        self.client().tell(self.opening, process, errno);
+    }
+
     /// For a write that it is too late to refuse. See [`Op::WriteAccepted`].
-    pub async fn write_accepted(&self, writer: &Caller, offset: Option<u64>, data: Bytes) -> Result<()> {
+    pub async fn write_accepted(&self, writer: &Caller, offset: u64, data: Bytes) -> Result<()> {
         self.run(Op::WriteAccepted { opening: self.opening, caller: writer.clone(), offset, data }).await
+    }
+
+    /// See [`Contents::lose_stores`](crate::contents::Contents::lose_stores).
+    pub fn lose_stores(&self) {
+        self.client().lose_stores(self.opening);
     }
 
     /// For stores through a mapping. See [`Op::WriteBack`].
@@ -258,7 +274,12 @@ impl File {
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
     /// writes. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
-        self.flush_as(None, IfHeld::Fail).await
+        self.flush_by(None).await
+    }
+
+    /// The same for one of the processes that share the opening. If that is killed, the others' writes do not become late.
+    pub async fn flush_by(&self, process: Option<u32>) -> Result<()> {
+        self.flush_as(process, IfHeld::Fail).await
     }
 
     /// The same for a close by one of the processes that share the opening. If the writes are held, it waits
@@ -278,14 +299,14 @@ impl File {
         self.client().outwait_passed_pages(Some(self.handle().ino)).await;
     }
 
-    /// Waits for held writes as an exit does, but for writers that stay. Dropping it counts as their being killed.
+    /// Waits for held writes, on behalf of all who count on them.
     pub async fn await_held(&self) -> Result<()> {
         self.flush_as(None, IfHeld::Wait).await
     }
 
     /// Like a flush, but it succeeds too if the writes are held.
-    pub async fn flush_or_hold(&self) -> Result<()> {
-        self.flush_as(None, IfHeld::Pass).await
+    pub async fn flush_or_hold(&self, process: Option<u32>) -> Result<()> {
+        self.flush_as(process, IfHeld::Pass).await
     }
 
     async fn flush_as(&self, process: Option<u32>, if_held: IfHeld) -> Result<()> {
@@ -304,17 +325,30 @@ impl File {
     pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
         self.outwait_passed_pages().await;
-        if synced.is_err_and(|errno| errno != Errno::NoSpace) && is_listening.await {
-            self.client().hear_through(self.opening, caller);
+        if let Err(errno) = synced
+            && is_listening.await
+        {
+            // First, since the error also tells of the loss that this may bring about.
+            self.tell(caller.process, errno);
+            if errno != Errno::NoSpace {
+                self.client().hear_through(self.opening, caller);
+            }
         }
         synced
     }
 
     /// Returns once the file's writes are safe. Unlike an `fsync`, it fails only if this opening has lost some.
     pub async fn save_by(&self, process: Option<u32>) -> Result<()> {
-        self.flush_as(process, IfHeld::Tell).await?;
+        self.flush_by(process).await?;
         _ = self.client().settle(self.handle()).await;
-        self.flush_as(process, IfHeld::Tell).await
+        self.flush_by(process).await
+    }
+
+    /// For a synchronous append that has been committed. No other bytes can fail it now, or its program would append it again.
+    pub async fn save_append(&self, caller: &Caller) -> Result<()> {
+        let synced = self.client().sync_as(caller, Some(self.handle())).await;
+        self.outwait_passed_pages().await;
+        Ok(synced?)
     }
 
     async fn run(&self, op: Op) -> Result<()> {

@@ -3,9 +3,12 @@
 //! The client must be [frozen](crate::Client::freeze) on both sides. The owner resumes each open file and takes its own holds first, and
 //! calls [`Files::resume`] last.
 
-use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
+use std::{
+    future::ready,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+};
 
-use rankfs_proto::{Handle, Ino, Timestamp};
+use rankfs_proto::{Caller, Handle, Ino, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -15,6 +18,8 @@ use super::{
     programs::Run,
 };
 use crate::{client::SavedClient, contents::SavedOpening, saving::Busy};
+
+const REST_BESIDE_HELD_BYTES: std::time::Duration = std::time::Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,13 +63,14 @@ impl File {
 }
 
 impl Files {
-    /// Brings it nearer to rest. That lasts only if no more calls come.
+    /// Brings it nearer to rest. That lasts only if no more calls come. Held bytes stay held, and nobody is told of them.
     pub async fn settle(&self) {
-        let saving = async {
-            self.commit_all().await;
-            _ = self.0.client.sync().await;
-        };
-        tokio::join!(saving, self.send_last_reads());
+        let root = Caller::root();
+        let (synced, ()) = tokio::join!(self.sync_as(&root, ready(false)), self.send_last_reads());
+        if synced.is_err() && self.0.client.contents(|contents| contents.has_any_backlog()) {
+            // Each sync has the store refuse them again.
+            tokio::time::sleep(REST_BESIDE_HELD_BYTES).await;
+        }
     }
 
     pub fn check_at_rest(&self) -> Result<(), Busy> {

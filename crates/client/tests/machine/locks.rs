@@ -247,7 +247,7 @@ fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
     for is_killed in [false, true] {
         let (mut node, mut log) = (Node::new(), file(5, 0));
         let opening = node.open(7, log.clone());
-        node.submit(Op::Append { opening, caller: user(7), data: "x".into() });
+        node.submit(Op::Append { opening, caller: user(7), data: "x".into(), is_begun: false });
         node.show(log.clone());
         let (id, if_version) = next_commit(&mut node).unwrap();
         assert_eq!(if_version, Some(0));

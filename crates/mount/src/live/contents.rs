@@ -341,37 +341,58 @@ impl Call {
         let (open, length) = (self.mount.open_files.get(file)?, data.len());
         match source {
             Source::Program(how) => {
-                self.learn_groups_if_set_gid(open.id);
-                self.clear_set_id_before_write(open.id).await?;
-                self.copy_directory_locks().await?;
                 self.name_process();
-                let unanswered = self.pages(open.id).doubt_growth_unless_defused();
-                match self.write_for_program(&open, offset, how, data).await {
-                    Err(Errno::Again) => {
-                        // The kernel has been given the true size, so that the repeat is not refused too.
-                        unanswered.defuse();
-                        return if self.repeats_after_eintr(how).await {
-                            Ok(None)
-                        } else {
-                            Err(Errno::Again)
-                        };
+                self.follow_leavers(self.suspects(Some(open.file.handle().ino))).await?;
+                match self.write_by_program((file, &open), offset, how, data).await {
+                    Err(Errno::Again) if self.repeats_after_eintr(how).await => return Ok(None),
+                    Err(errno) if errno != Errno::Again && self.is_listening().await => {
+                        open.file.tell(self.caller.process, errno);
+                        return Err(errno);
                     }
                     written => written?,
                 }
-                self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
-                // The kernel does this only for a write that goes through its cache.
-                if how.syncs && open.pages.is_direct {
-                    open.file.fsync_as(&self.caller, self.is_listening()).await?;
-                } else if self.mount.client.is_synchronous() {
-                    open.file.save_by(self.caller.process).await?;
-                }
-                unanswered.defuse();
-                open.file.note_length(offset + length as u64);
             }
             Source::Mapping => self.write_back((file, &open), offset, data).await?,
         }
         self.mount.kernel.note_write(open.id, self.pid);
         Ok(Some(length as u32))
+    }
+
+    async fn write_by_program(
+        &mut self,
+        (handle, open): (FileHandle, &Arc<OpenFile>),
+        offset: u64,
+        how: How,
+        data: Bytes,
+    ) -> Result<()> {
+        let (file, end) = (open.file.handle(), offset + data.len() as u64);
+        self.learn_groups_if_set_gid(open.id);
+        self.clear_set_id_before_write(open.id).await?;
+        self.copy_directory_locks().await?;
+        let unanswered = self.pages(open.id).doubt_growth_unless_defused();
+        let has_appended = match self.write_for_program(open, offset, how, data).await {
+            Err(Errno::Again) => {
+                // The kernel has been given the true size, so that the repeat is not refused too.
+                unanswered.defuse();
+                return Err(Errno::Again);
+            }
+            written => written?,
+        };
+        let writer = self.process();
+        self.mount.writers.note_write(&writer, file, handle);
+        self.mount.jobs.note_write(file.ino, handle, writer);
+        // The kernel does this only for a write that goes through its cache.
+        let syncs = how.syncs && open.pages.is_direct;
+        if has_appended && (syncs || self.mount.client.is_synchronous()) {
+            open.file.save_append(&self.caller).await?;
+        } else if syncs {
+            open.file.fsync_as(&self.caller, self.is_listening()).await?;
+        } else if self.mount.client.is_synchronous() {
+            open.file.save_by(self.caller.process).await?;
+        }
+        unanswered.defuse();
+        open.file.note_length(end);
+        Ok(())
     }
 
     /// It refuses what cannot fit, but sets no space aside: blocks are never written in place.
@@ -388,6 +409,7 @@ impl Call {
         let min_size = if flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) { 0 } else { range.end };
         let zero = if flags.intersects(zeroing) { range.clone() } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
+        self.name_process();
         self.learn_groups_if_set_gid(open.id);
         self.clear_set_id_before_write(open.id).await?;
         self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
@@ -403,7 +425,7 @@ impl Call {
         if open.syncs {
             open.file.fsync_as(&self.caller, self.is_listening()).await?;
         } else if self.mount.client.is_synchronous() {
-            open.file.save_by(None).await?;
+            open.file.save_by(self.caller.process).await?;
         }
         unanswered.defuse();
         Ok(())
@@ -457,12 +479,14 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
+        self.mount.writers.note_release(open.file.handle().ino, file);
         _ = self.settle_appends(&open).await;
         if !open.is_sealed {
             self.mount.kernel.note_release(open.id);
             self.end_watches_if_deleted(open.id);
         }
-        let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), self.flush_writes(&open));
+        let flushing = self.finish_writings(&open, open.file.flush());
+        let (unlocked, flushed) = futures::join!(self.unlock_opening(file, &open), flushing);
         self.mount.streams.end(open.id, file).await;
         flushed.and(unlocked)
     }

@@ -21,15 +21,12 @@ impl Call {
     pub(super) async fn leave_or_await_held_stores(&self, open: Arc<OpenFile>) -> Result<()> {
         let mappers = self.mount.open_files.all_in(Group::Mappers(open.id.0));
         if mappers.into_iter().any(|it| !it.locking.closers.lock().is_empty()) {
-            let opening = open.clone();
-            // In a task of its own, since a flush that is dropped counts as a killed job's.
-            let landing = tokio::spawn(async move { opening.file.await_held().await });
             tokio::select! {
-                _ = landing => {}
+                _ = open.file.await_held() => {}
                 () = self.until_opener_hears(&open) => {}
             }
         }
-        open.file.flush_or_hold().await
+        open.file.flush_or_hold(None).await
     }
 
     /// Returns once it is in an `msync`, or is failing for lack of room. Its script may be about to make some.
@@ -53,7 +50,7 @@ impl Call {
     /// For an unlock that has had the file written back. The next owner must find those stores.
     pub(super) async fn hand_over_stores(&self, id: INodeNo) -> Result<()> {
         let Ok(file) = self.mount.kernel.handle(id) else { return Ok(()) };
-        self.mount.files.hand_over(file.ino).await;
+        self.mount.files.hand_over(file.ino, self.process().id()).await;
         self.mount.files.commit(file.ino).await
     }
 }

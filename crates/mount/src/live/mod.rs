@@ -10,6 +10,7 @@ mod directories;
 mod held_stores;
 mod holes;
 mod judging;
+pub mod leavers;
 pub mod locks;
 mod mappings;
 mod moves;

@@ -12,11 +12,11 @@ use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rankfs_client::{Read, Value};
-use rankfs_proto::Errno;
+use rankfs_proto::{Caller, Errno};
 
 use super::{OpenFile, contents::How};
 use crate::{
-    callers::{self, SystemCall, Transfer, Unknown},
+    callers::{self, SystemCall, Transfer, Unknown, kills::Fate},
     kernel_cache::Placement,
     serve::{Call, Result},
 };
@@ -54,6 +54,8 @@ impl Writes {
 /// The first parts of an append.
 struct Unfinished {
     pid: u32,
+    /// The append is its own, whoever comes to finish it.
+    writer: Caller,
     call: Transfer,
     bytes: Vec<u8>,
     /// The offset that the kernel will give the next part.
@@ -63,6 +65,8 @@ struct Unfinished {
 /// Where a write belongs.
 enum Intent {
     AtOffset,
+    /// The same, if the `close` that is to commit it has not come by the time that it is buffered.
+    AtOffsetBeforeClose,
     /// The same, but no `close` may come to commit it.
     AtOffsetWithoutClose,
     /// With its call, if that has been looked for and found.
@@ -72,15 +76,20 @@ enum Intent {
 }
 
 impl Call {
+    /// Says whether it was an append, or a part of one.
     pub(super) async fn write_for_program(
         &self,
         open: &Arc<OpenFile>,
         offset: u64,
         how: How,
         data: Bytes,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
-        let taking = self.take_part(open, offset, how, data.clone());
+        let mut has_appended = false;
+        let taking = async {
+            let placed = self.take_part(open, offset, how, data.clone()).await;
+            placed.inspect(|placement| has_appended = !matches!(placement, Placement::AtOffset))
+        };
         let pages = self.pages(open.id);
         let write_backs = pages.ended_write_backs();
         match pages.write(self.pid, (offset, &data), how.is_cached, taking).await {
@@ -95,7 +104,7 @@ impl Call {
                 let taking = async {
                     let _turn = self.mount.kernel.turn_to_write(open.id).await;
                     open.file
-                        .write_accepted(&self.caller, Some(offset), data.clone())
+                        .write_accepted(&self.caller, offset, data.clone())
                         .await
                         .map(|()| Placement::AtOffset)
                 };
@@ -106,7 +115,7 @@ impl Call {
         if how.is_cached && open.file.is_unread() {
             pages.drop_written(offset..offset + data.len() as u64).await;
         }
-        Ok(())
+        Ok(has_appended)
     }
 
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
@@ -126,7 +135,7 @@ impl Call {
             self.finish_append(open, &mut writes).await?;
             return Ok(Placement::Appended { length: length as u64 });
         }
-        self.finish_append(open, &mut writes).await?;
+        self.end_short_append(open, &mut writes).await?;
         let intent = self.intent(open, offset, how, &data).await;
         match &intent {
             Intent::Append(None) if may_be_cut(offset, how, &data) => {
@@ -138,8 +147,13 @@ impl Call {
             {
                 // If the whole would be refused, this part must be.
                 self.buffer(open, None, Bytes::new()).await?;
-                writes.unfinished =
-                    Some(Unfinished { pid: self.pid, call: call.clone(), bytes: data.to_vec(), next: end });
+                writes.unfinished = Some(Unfinished {
+                    pid: self.pid,
+                    writer: self.caller.clone(),
+                    call: call.clone(),
+                    bytes: data.to_vec(),
+                    next: end,
+                });
                 tokio::spawn(self.clone().watch_unfinished(open.clone()));
                 return Ok(Placement::Kept);
             }
@@ -152,9 +166,11 @@ impl Call {
             }
             Intent::Either => self.write_over_nothing(open, offset, data).await?,
             Intent::AtOffset => self.buffer(open, Some(offset), data).await?,
-            Intent::AtOffsetWithoutClose => {
+            Intent::AtOffsetBeforeClose | Intent::AtOffsetWithoutClose => {
                 self.buffer(open, Some(offset), data).await?;
-                open.file.flush_or_hold().await?;
+                if matches!(intent, Intent::AtOffsetWithoutClose) || !open.awaits_a_close() {
+                    open.file.flush_or_hold(self.caller.process).await?;
+                }
             }
         }
         Ok(Placement::AtOffset)
@@ -164,7 +180,7 @@ impl Call {
         let (has_flag, ends) = (how.appends, self.mount.kernel.possible_sizes(open.id));
         let may_be_at_the_end = offset >= *ends.start() && (has_flag || offset <= *ends.end());
         if !may_be_at_the_end && !has_flag && open.awaits_a_close() {
-            return Intent::AtOffset;
+            return Intent::AtOffsetBeforeClose;
         }
         if has_flag {
             if !may_be_cut(offset, how, data) && self.is_known_to_end_at(open, offset) {
@@ -251,22 +267,33 @@ impl Call {
         open.file.write_as(Some(&self.caller), offset, data).await
     }
 
+    /// Its first parts have been answered, so it can no longer be refused, and waits for room.
     async fn finish_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {
-        if let Some(unfinished) = mem::take(&mut writes.unfinished) {
-            let bytes = Bytes::from(unfinished.bytes);
-            let appended = match self.buffer(open, None, bytes.clone()).await {
-                // Its first parts have been accepted.
-                Err(Errno::NoSpace | Errno::OverQuota) => {
-                    open.file.write_accepted(&self.caller, None, bytes).await
-                }
-                appended => appended,
-            };
+        if let Some(Unfinished { writer, bytes, .. }) = mem::take(&mut writes.unfinished) {
+            let _turn = self.mount.kernel.turn_to_write(open.id).await;
+            let appended = open.file.append_as(&writer, bytes.into(), true).await;
             writes.failure = writes.failure.or(appended.err());
         }
         writes.failure.map_or(Ok(()), Err)
     }
 
-    /// Writes the first parts of an append whose rest will never come, as after a kill. Returns whether none wait.
+    /// For the first parts of an append whose rest will never come. Its thread has either had a short count for them, or was ended
+    /// in the middle of its call, which then leaves nothing.
+    async fn end_short_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {
+        if let Some(unfinished) = &writes.unfinished
+            && self
+                .mount
+                .kills
+                .fate(unfinished.pid)
+                .await
+                .is_ok_and(|it| it.is_dying() || it == Fate::HasGone)
+        {
+            writes.unfinished = None;
+        }
+        self.finish_append(open, writes).await
+    }
+
+    /// Ends an append whose thread has left its call. Returns whether none waits.
     pub(super) async fn settle_appends(&self, open: &OpenFile) -> Result<bool> {
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &writes.unfinished
@@ -276,7 +303,7 @@ impl Call {
         {
             return Ok(false);
         }
-        self.finish_append(open, &mut writes).await.map(|()| true)
+        self.end_short_append(open, &mut writes).await.map(|()| true)
     }
 
     async fn watch_unfinished(self, open: Arc<OpenFile>) {

@@ -87,7 +87,7 @@ impl Estate {
             let (report, channel) = spawn_blocking(move || (channel.receive(), channel)).await?;
             let Report::Ready { build } = heed(report, "has not started")? else { return Err(out_of_turn()) };
             let files = self.shared.files.clone();
-            _ = timeout(TIME_TO_COMMIT, tokio::spawn(async move { files.commit_all().await })).await;
+            _ = timeout(TIME_TO_COMMIT, tokio::spawn(async move { files.settle().await })).await;
             let pause = self.pause_for(process, channel, wish.within).await?;
             Ok(Some(Replaced { process, build, pause }))
         };

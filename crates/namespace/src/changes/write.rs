@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rankfs_proto::{
-    Errno, Handle,
+    Errno, Handle, Level,
     content::{CHUNK_BYTES, Data, Extent, MAX_CHUNKS_WRITTEN, MAX_FILE_BYTES, Room, by_chunk, within},
     mark,
     ops::{Outcome, SetTime, Times, Write, WriteKind},
@@ -27,8 +27,20 @@ const MAX_SPLITS: usize = 128;
 /// Going through so many of a chunk's changed ranges costs about as much as laying one piece.
 const RANGES_LIKE_A_PIECE: usize = 16;
 
+const LATE_WRITES_SPARE_ATTRIBUTES: Level = Level(3);
+
 /// Extents by the chunk that they lie in, in the order of writing.
 type ByChunk = BTreeMap<u64, Vec<Extent>>;
+
+/// Where a write has gone. Only a late one, whose writer has gone, can be anywhere but on top.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Landing {
+    OnTop,
+    /// Another client has changed the file since, and its mtime stands. Set-id bits do not, for it has not seen these bytes.
+    Beneath,
+    /// Nothing of it is left, so it changes nothing.
+    Hidden,
+}
 
 pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> Step<Outcome> {
     // Only this rank knows that the blocks are the session's, so it runs the write wherever the file is.
@@ -65,13 +77,14 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     }
     file.inode.core.version += 1;
     let old_size = file.core().size;
+    let mut landing = Landing::OnTop;
     match &write.kind {
-        WriteKind::Place => place(view, author, &mut file, write)?,
+        WriteKind::Place => landing = place(view, author, &mut file, write)?,
         WriteKind::Rewrite { changed } => {
             require(changed.iter().flat_map(|bytes| [bytes.start, bytes.end]).is_sorted(), Errno::Invalid)?;
-            place(view, author, &mut file, write)?
+            landing = place(view, author, &mut file, write)?
         }
-        WriteKind::Append | WriteKind::AppendIfAlone => append(view, author, &mut file, write)?,
+        WriteKind::Append | WriteKind::AppendIfAlone => landing = append(view, author, &mut file, write)?,
         WriteKind::AppendAndLease => {
             append(view, author, &mut file, write)?;
             logs::make_authors(&mut file, author);
@@ -95,10 +108,19 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     file.inode.core.resize(file.core().size.max(write.min_size), 0);
     view.plan.sizes = Some((old_size, file.core().size));
 
+    // A replay at an older level must have the outcome that an older release gave it.
+    if view.map.level < LATE_WRITES_SPARE_ATTRIBUTES {
+        landing = Landing::OnTop;
+    }
+    if landing == Landing::Hidden {
+        view.save(&file)?;
+        return Ok(Outcome::Node(view.attr(&file)?));
+    }
     // Nothing shows that a compaction holds the same bytes, so it may no more keep privileges than a write may.
     let had_privileges = drop_privileges(view, author.caller, &mut file)?;
     match (&write.kind, write.mtime) {
         (WriteKind::Compact { .. }, None) => require(!had_privileges, Errno::NotPermitted)?,
+        _ if landing == Landing::Beneath => view.adjust(file.rank, Adjust::touch(file.ino, view.time))?,
         (_, Some(SetTime::To(time))) => {
             // A write never takes the ctime back, so it would keep one that an import or a wrong clock left.
             if Adjust::is_far_ahead(view.attr(&file)?.counts.ctime, view.time) {
@@ -117,7 +139,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     Ok(Outcome::Node(view.attr(&file)?))
 }
 
-fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<Landing> {
     let chunks = sort_into_chunks(view, file, write.extents.iter().cloned())?;
     take_blocks(view, author, chunks.values())?;
     let seen = write.seen.map(|seen| Origin::new(seen.version.min(file.core().version), author.client));
@@ -136,7 +158,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     let exact = late.filter(|_| write.must_be_exact && !view.budget.is_repeating());
     let (may_grow, mut size) =
         (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
-    let (mut changed, mut pieces) = (Vec::new(), 0);
+    let (mut changed, mut pieces, mut is_overtaken) = (Vec::new(), 0, !may_grow);
     for (nth, (index, offered)) in chunks.into_iter().enumerate() {
         check_work(view, nth, pieces)?;
         let open = view.open_chunk(file, index)?;
@@ -164,6 +186,7 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         if laid != wanted {
             require(late.is_some(), Errno::Again)?;
             mark!("contents: the rank lays a late write beneath a later one");
+            is_overtaken = true;
         }
         let cuts = file.inode.cuts.count();
         let whole = outside(&offered, []);
@@ -181,18 +204,27 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         keep_longest(&mut laid, most);
         changed.push((open, offered, laid));
     }
-    let mut gained = 0;
+    let (mut gained, mut is_hidden) = (0, size == file.core().size);
     for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
         check_work(view, nth, 0)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
+        is_hidden &= laid.is_empty();
         open.chunk.note_changes(laid.iter().flat_map(|extent| changed_in(extent, write)), origin);
         gained += open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
     }
     file.inode.core.resize(size, gained);
     view.budget.count_for_turn(pieces);
-    Ok(())
+    if has_rival && let Some(SetTime::To(written)) = write.mtime {
+        // That opening may have written elsewhere in the file, or not yet at all.
+        is_overtaken |= view.attr(file)?.counts.ctime > written;
+    }
+    Ok(match (is_overtaken, is_hidden) {
+        (false, _) => Landing::OnTop,
+        (true, false) => Landing::Beneath,
+        (true, true) => Landing::Hidden,
+    })
 }
 
 /// The copies between a rewrite's changed bytes must hide nothing of a late write.
@@ -249,7 +281,7 @@ fn fill(gaps: &mut BTreeMap<u64, u64>, range: Range<u64>, mut taken: impl FnMut(
     }
 }
 
-fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<()> {
+fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> Step<Landing> {
     // Each block is one extent, so it reaches two chunks at most.
     take_blocks(view, author, write.extents.chunks(1))?;
     if let Some(seen) = write.seen
@@ -262,7 +294,7 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
         require(seen.late, Errno::Again)?;
         mark!("contents: a late append was truncated away");
         blocks_in(&write.extents).iter().for_each(|block| view.part(file.rank).free(block));
-        return Ok(());
+        return Ok(Landing::Hidden);
     }
     let (mut parts, mut shared, mut end) = (Vec::new(), Vec::new(), file.core().size);
     for extent in &write.extents {
@@ -289,7 +321,7 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
         view.save_chunk(file, open)?;
     }
     file.inode.core.size = end;
-    Ok(())
+    Ok(Landing::OnTop)
 }
 
 fn compact(view: &mut View, author: &Author, file: &mut Node, new: &[Extent], read: &[Extent]) -> Step<()> {

@@ -258,7 +258,7 @@ impl Clients {
             Action::Write { stamp, offset, length, appends } => {
                 let data = (0..length).map(|at| record::byte(stamp, offset.unwrap_or(0) + at)).collect();
                 if appends && self.record.commits_appends {
-                    return Op::Append { opening, caller, data };
+                    return Op::Append { opening, caller, data, is_begun: false };
                 }
                 Op::Write { opening, caller, offset: offset.filter(|_| !appends), data }
             }
@@ -355,10 +355,7 @@ impl Clients {
             let wanted =
                 self.client(id).input(cluster, id, |contents, machine, now| contents.poll(now, machine));
             self.client(id).wakes_at = cluster.world.when(node, wanted);
-            while let Some(ino) = self.client(id).contents.next_loss() {
-                let tick = self.record.tick();
-                self.record.discards.push((id, ino, tick));
-            }
+            self.note_discards(id);
             let mut is_at_rest = true;
             while let Some(output) = self.client(id).contents.next_output() {
                 is_at_rest = false;
@@ -372,7 +369,29 @@ impl Clients {
         promise!(false, "the contents of client {id} are spinning");
     }
 
+    fn note_discards(&mut self, id: ClientId) {
+        while let Some(ino) = self.client(id).contents.next_loss() {
+            let tick = self.record.tick();
+            self.record.discards.push((id, ino, tick));
+        }
+    }
+
+    /// As a mount does, just before it answers a program with an error.
+    fn tell(&mut self, cluster: &mut Cluster, id: ClientId, call: usize, errno: Errno) {
+        let Call { opening, action: Action::Write { .. } | Action::Fsync, .. } = self.record.calls[call]
+        else {
+            return;
+        };
+        let (opening, process) = (self.openings[opening].0, self.openings[opening].1.process);
+        self.client(id)
+            .input(cluster, id, |contents, machine, _| contents.tell(machine, opening, process, errno));
+        self.note_discards(id);
+    }
+
     fn perform(&mut self, cluster: &mut Cluster, id: ClientId, output: Output) {
+        if let Output::Done { op, result: Err(errno) } = output {
+            self.tell(cluster, id, op as usize, errno);
+        }
         let (node, tick) = (cluster.clients[id], self.record.tick());
         match output {
             Output::Done { op, mut result } => {

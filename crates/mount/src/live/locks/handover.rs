@@ -226,26 +226,23 @@ impl Job for Leaving {
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
         let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);
-        // A scheduler with a lock of its own must not wait for what its tasks wrote before.
-        let writings = mount.jobs.writings(|writing| {
-            if is_under_lock(writing) {
-                holders.iter().any(|holder| writing.may_be_by_job_of(holder))
-            } else {
-                tenures.iter().flat_map(|it| &it.takers).chain(&caller).any(|it| writing.writer.is(it))
-            }
-        });
+        let writings = mount.jobs.writings(|writing| holders.iter().any(|it| writing.may_be_by_job_of(it)));
         let committed =
             join_all(writings.iter().map(async |writing| match mount.open_files.get(writing.opening) {
                 Ok(open) if is_under_lock(writing) => {
-                    mount.files.hand_over(writing.file).await;
-                    open.file.flush().await
+                    mount.files.hand_over(writing.file, self.process()).await;
+                    open.file.flush_by(self.process()).await
                 }
                 _ => {
-                    mount.files.hand_over(writing.file).await;
+                    mount.files.hand_over(writing.file, self.process()).await;
                     Ok(())
                 }
             }));
         committed.await.into_iter().collect::<Result<()>>().and(written_back)
+    }
+
+    fn process(&self) -> Option<u32> {
+        self.call.process().id()
     }
 }
 
@@ -259,18 +256,34 @@ impl Call {
         self.caller.process = self.process().id();
     }
 
-    /// Flushes the opening, after which no unlock need wait for what its file was written so far.
+    /// For a `close`. If the writes are held, it waits unless its program will hear of that.
     pub(in crate::live) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
         let process = open.locking.is_writable.then(|| self.process().id()).flatten();
-        let hears =
-            async { callers::is_in_close(self.pid).await || self.fails_for_room(self.pid, process).await };
-        let (began, flushed) = (Instant::now(), open.file.close_by(process, hears).await);
-        let Shared { jobs, files, .. } = &*self.mount;
+        let hears = async {
+            (callers::is_in_close(self.pid).await && self.is_listening().await)
+                || self.fails_for_room(self.pid, process).await
+        };
+        let flushed = self.finish_writings(open, open.file.close_by(process, hears)).await;
+        if flushed.is_err() {
+            self.mount.writers.note_refused(open.file.handle().ino, process);
+        }
+        flushed
+    }
+
+    /// Runs a flush of the opening, after which no unlock or step need wait for what its file was written so far.
+    pub(in crate::live) async fn finish_writings(
+        &self,
+        open: &OpenFile,
+        flush: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (began, flushed) = (Instant::now(), flush.await);
+        let Shared { jobs, files, writers, .. } = &*self.mount;
         if flushed.is_err() && files.has_uncommitted_writes(open.file.handle().ino) {
             // Its bytes are held, and an unlock must still wait for them. No flush will come when they have landed.
             jobs.forget_writings_unless(|file| files.is_open(file) || files.has_uncommitted_writes(file));
         } else if open.locking.is_writable {
             jobs.note_flushed(open.file.handle().ino, began);
+            writers.note_committed(open.file.handle().ino, began);
         }
         flushed
     }

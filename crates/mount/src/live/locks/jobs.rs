@@ -43,9 +43,9 @@ pub struct Process {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Generation {
-    id: u32,
-    group: u32,
+pub struct Generation {
+    pub id: u32,
+    pub group: u32,
 }
 
 /// What ties a process to the jobs of others.
@@ -69,6 +69,10 @@ impl Process {
 
     pub fn id(&self) -> Option<u32> {
         self.lineage.first().map(|own| own.id)
+    }
+
+    pub fn lineage(&self) -> &[Generation] {
+        &self.lineage
     }
 
     fn group(&self) -> Option<u32> {

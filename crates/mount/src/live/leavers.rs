@@ -1,0 +1,227 @@
+//! A writer that has gone without waiting for its bytes keeps its place in the order of its script's steps.
+//!
+//! A `close` or an exit returns only once its file is committed, so later steps come after that. But a killed process is let
+//! go at once, and its script need not even wait for that: `timeout 1 sh -c 'step; ...'` ends as soon as the shell has. So each
+//! step first looks for such *leavers* among the processes that have uncommitted bytes, and commits their files.
+//!
+//! Strangers share a mount, and a leaver's rank may be down. So only the steps of [its own script](Script) wait.
+
+use std::{sync::Arc, time::Instant};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rankfs_fuse::{FileHandle, Opcode, Request};
+use rankfs_proto::{Caller, Errno, Handle, Ino};
+use rustc_hash::FxHashMap;
+
+use super::locks::jobs::Process;
+use crate::{
+    callers::{
+        self, Known, LOOK_AGAIN_AFTER, Unknown,
+        kills::{self, Fate},
+    },
+    serve::{Call, Result},
+};
+
+/// The processes that have written, and whose `close` has yet to be answered.
+#[derive(Default)]
+pub struct Writers(Mutex<FxHashMap<u32, Writer>>);
+
+struct Writer {
+    script: Arc<Script>,
+    files: FxHashMap<Ino, Written>,
+    /// It has been let go, or one of its files has been released with no `close` after its last write.
+    has_left: bool,
+    last_at: Instant,
+}
+
+struct Written {
+    file: Handle,
+    opening: FileHandle,
+    at: Instant,
+}
+
+/// A writer's ancestors, as they were when it wrote. They may have gone by the time that this matters.
+struct Script {
+    writer: Process,
+    /// One for each in its lineage.
+    sessions: Vec<Option<u32>>,
+}
+
+/// A writer that may have left.
+pub struct Suspect {
+    id: u32,
+    script: Arc<Script>,
+    has_left: bool,
+    last_at: Instant,
+}
+
+/// Whether others could take the request's effect for a sign that its script's earlier steps are done. Removing and truncating
+/// never wait, since that is how a script makes room, or gets rid of a damaged output. Writes are steps too, and ask by themselves.
+pub fn is_a_step(request: &Request) -> bool {
+    use Opcode::*;
+    match request.opcode() {
+        Create | Mkdir | Mknod | Symlink | Link | Rename | Rename2 | Setxattr | Removexattr | Fallocate => {
+            true
+        }
+        Fsync | Fsyncdir => true,
+        Setattr => !request.is_a_truncation(),
+        _ => false,
+    }
+}
+
+impl Writers {
+    /// After the write is in its file's backlog, and before it is answered. A process that the mount cannot see is never let go.
+    pub fn note_write(&self, process: &Process, file: Handle, opening: FileHandle) {
+        let (Some(id), at) = (process.id(), Instant::now()) else { return };
+        let mut writers = self.0.lock();
+        let writer = writers.entry(id).or_insert_with(|| {
+            let sessions = process.lineage().iter().map(|it| kills::session_of(it.id)).collect();
+            let script = Arc::new(Script { writer: process.clone(), sessions });
+            Writer { script, files: FxHashMap::default(), has_left: false, last_at: at }
+        });
+        writer.last_at = at;
+        writer.files.insert(file.ino, Written { file, opening, at });
+    }
+
+    /// All that was written to the file before `began` is committed, or lost.
+    pub fn note_committed(&self, file: Ino, began: Instant) {
+        self.forget(file, |_, written| written.at < began);
+    }
+
+    /// The process has had the error that holds its bytes, and answers for them to its script.
+    pub fn note_refused(&self, file: Ino, process: Option<u32>) {
+        self.forget(file, |id, _| Some(id) == process);
+    }
+
+    pub fn note_let_go(&self, process: u32) {
+        self.0.lock().entry(process).and_modify(|writer| writer.has_left = true);
+    }
+
+    pub fn note_release(&self, file: Ino, opening: FileHandle) {
+        for writer in self.0.lock().values_mut() {
+            writer.has_left |= writer.files.get(&file).is_some_and(|it| it.opening == opening);
+        }
+    }
+
+    fn forget(&self, file: Ino, is_meant: impl Fn(u32, &Written) -> bool) {
+        self.0.lock().retain(|&id, writer| {
+            if writer.files.get(&file).is_some_and(|written| is_meant(id, written)) {
+                writer.files.remove(&file);
+            }
+            !writer.files.is_empty()
+        });
+    }
+}
+
+impl Call {
+    /// Whom a step may have to wait for. Every step asks, so this reads nothing from `/proc`. `goes_on_in` is the file of a write.
+    pub fn suspects(&self, goes_on_in: Option<Ino>) -> Vec<Suspect> {
+        if self.mount.writers.0.lock().is_empty() {
+            return Vec::new();
+        }
+        let (caller, writers) = (self.process(), self.mount.writers.0.lock());
+        let own = caller.id().and_then(|id| writers.get(&id));
+        let was_writing = own.zip(goes_on_in).is_some_and(|(own, file)| own.files.contains_key(&file));
+        // A script goes on once the child that it started has ended, which may be before the writer below that has.
+        let may_have_ended = |writer: &Process| {
+            let mut branch = writer.lineage().iter().take_while(|it| !caller.has_in_lineage(it.id));
+            (!was_writing || writer.descends_from(&caller)) && branch.any(|it| !callers::exists(it.id))
+        };
+        let suspects = writers.iter().filter(|(_, it)| it.has_left || may_have_ended(&it.script.writer));
+        suspects
+            .map(|(&id, it)| Suspect {
+                id,
+                script: it.script.clone(),
+                has_left: it.has_left,
+                last_at: it.last_at,
+            })
+            .collect()
+    }
+
+    /// Commits the files of those that have left the caller's script. It fails while their bytes are held.
+    pub async fn follow_leavers(&self, suspects: Vec<Suspect>) -> Result<()> {
+        if suspects.is_empty() || self.mount.kernel.is_the_helper(self.pid) {
+            return Ok(());
+        }
+        let follow = |suspect| self.follow(suspect);
+        Box::pin(join_all(suspects.into_iter().map(follow))).await.into_iter().collect()
+    }
+
+    async fn follow(&self, suspect: Suspect) -> Result<()> {
+        let (writers, began) = (&self.mount.writers, Instant::now());
+        let files_of = |writer: &Writer| writer.files.values().map(|it| it.file).collect::<Vec<_>>();
+        let mut files = writers.0.lock().get(&suspect.id).map(files_of).unwrap_or_default();
+        for file in files.extract_if(.., |file| !self.mount.files.has_uncommitted_writes(file.ino)) {
+            writers.note_committed(file.ino, began);
+        }
+        if files.is_empty()
+            || !self.is_a_later_step_of(&suspect).await
+            || !(suspect.has_left || self.mount.kills.fate(suspect.id).await != Ok(Fate::Lives))
+        {
+            return Ok(());
+        }
+        join_all(files.into_iter().map(|file| self.commit_unless_removed(file))).await.into_iter().collect()
+    }
+
+    async fn commit_unless_removed(&self, file: Handle) -> Result<()> {
+        let Err(refusal) = self.mount.files.commit(file.ino).await else { return Ok(()) };
+        match self.mount.client.getattr(&Caller::root(), file).await.map_err(Errno::from) {
+            Ok(attr) if attr.counts.links == 0 => Ok(()),
+            Err(Errno::Stale) => Ok(()),
+            _ => Err(refusal),
+        }
+    }
+
+    /// A caller of whom that stays unknown is taken to be, if it is the same user.
+    async fn is_a_later_step_of(&self, suspect: &Suspect) -> bool {
+        loop {
+            let (script, written_at) = (suspect.script.clone(), suspect.last_at);
+            let found = match self.mount.jobs.look_at(self.pid, self.caller.uid) {
+                Ok(caller) if script.place_of(&caller).is_none() && caller.id().is_some() => Ok(false),
+                Ok(caller) => callers::aside(move || script.goes_on_with(&caller, written_at)).await,
+                Err(why) => Err(why),
+            };
+            match found {
+                Ok(is) => return is,
+                Err(Unknown::Hidden) => return self.caller.uid == suspect.script.writer.uid,
+                Err(Unknown::Failed) => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+            }
+        }
+    }
+}
+
+impl Script {
+    /// How far above the writer and above the caller their nearest common process group is.
+    fn place_of(&self, caller: &Process) -> Option<(usize, usize)> {
+        caller.lineage().iter().enumerate().find_map(|(height, own)| {
+            Some((self.writer.lineage().iter().position(|it| it.group == own.group)?, height))
+        })
+    }
+
+    /// A script is one process group, but it may run any step in a group of its own, as `timeout` does, or even in a session.
+    /// A scheduler does the same with its jobs. It differs in that it runs other things meanwhile, and does not sleep for one child.
+    fn goes_on_with(&self, caller: &Process, written_at: Instant) -> Known<bool> {
+        let (above_writer, above_caller) = self.place_of(caller).ok_or(Unknown::Hidden)?;
+        let (writers, callers) = (self.writer.lineage(), caller.lineage());
+        let both: Vec<_> = writers.iter().chain(callers).map(|it| it.id).collect();
+        for height in 0..above_writer {
+            let (own, parents) = (self.sessions[height], self.sessions[height + 1]);
+            if own != parents && !kills::runs_nothing_but(writers[height + 1].id, &both)? {
+                return Ok(false);
+            }
+        }
+        for pair in callers[..=above_caller].windows(2).filter(|pair| pair[0].group != pair[1].group) {
+            let (child, parent) = (pair[0].id, pair[1].id);
+            let is_run_as_a_step = if kills::session_of(child) == kills::session_of(parent) {
+                kills::may_await_a_child(parent)?
+            } else {
+                kills::runs_nothing_but(parent, &both)?
+            };
+            if !is_run_as_a_step || !kills::may_be_younger_than(child, written_at.elapsed())? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
