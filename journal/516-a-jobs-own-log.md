@@ -1,5 +1,7 @@
 # 516. A job's own log is buffered under a lease
 
+*This was withdrawn: see [650](650-no-log-is-buffered.md).*
+
 **Problem.** Slurm opens every job's output with `O_APPEND`, and since [A45](bug-A45-killed-jobs-appends-land-late.md) each append was committed before it returned. So `>>` took about 60 times as long as `>` ([B2560](bug-B2560-each-line-of-a-log-waits-for-its-rank.md)).
 
 **What must hold.** No line is torn or overwritten. A live job's lines all land. A killed job's never land after its rerun's. A second writer waits about a second at most for a silent node, and readers not at all.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `an_opening_that_is_older_than_the_lease_finds_the_true_end`, in `cases/contents/logs.py`.
 
 **Why the model missed it.** It has no opening that lasts while the lease is taken.
+
+**Since [650](650-no-log-is-buffered.md)** no line is buffered, so there is no lease to recall. The case is now `an_opening_that_is_older_than_the_lines_finds_the_true_end`.

@@ -1,6 +1,6 @@
 # B2560. Each line of a job's log waits for its rank
 
-State: mended
+State: open
 
 **How it showed.** Slurm opens a job's output with `O_APPEND`. 20,000 lines took 18 s, about 60 times as long as through `>`.
 
@@ -11,3 +11,5 @@ State: mended
 **Test.** `cases/contents/logs.py`. 3,000 lines take 6 requests, and took over 3,000.
 
 **Cost.** 516 lists what changes for users.
+
+**The mend was withdrawn.** It lost confirmed lines ([650](650-no-log-is-buffered.md)), so each line waits for its rank again. That costs time, and breaks no promise.

@@ -9,3 +9,5 @@ State: mended
 **Mend.** Setting the mtime does too.
 
 **Test.** `buffered_lines_do_not_undo_a_later_time`, in `cases/contents/logs.py`.
+
+**Since [650](650-no-log-is-buffered.md)** no line is buffered. The case is now `a_logs_lines_do_not_undo_a_later_time`.

@@ -15,3 +15,5 @@ State: mended
 **Cost.** Those who follow a log lose its cached pages when a second node first opens it for writing.
 
 **Test.** `a_silent_node_that_follows_its_own_log_costs_that_second_only_once`, in `sim/src/contents/tests/logs.rs`. It was not run without the mend. On real processes the same six trials now take 1.1 to 1.3 s, and 366 logs came whole through four minutes of faults.
+
+**Since [650](650-no-log-is-buffered.md)** no line is buffered, so only the pages are waited for. The test is now `a_silent_node_holds_no_line_back`.

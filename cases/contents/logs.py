@@ -1,7 +1,9 @@
 """A job's own log, whose appends are each committed before they return."""
 
 import ctypes
+import errno
 import itertools
+import mmap
 import multiprocessing
 import os
 import signal
@@ -12,7 +14,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from library.c_library import connect
-from library.rig import Cluster, case
+from library.commands import prepared
+from library.rig import Cluster, case, on, sync
+from library.space import OUTPUT, leave_room, make_room, small_pool
+from library.syscalls import errno_of
+from library.waiting import soon
 
 AS_SLURM_DOES = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 Verdict = tuple[bool, str]
@@ -57,7 +63,7 @@ def writer(log: int, lines: list[bytes]) -> multiprocessing.Process:
     return process
 
 
-@case("K2")
+@case("A3004")
 def each_line_of_a_jobs_own_log_is_seen_elsewhere_when_it_has_returned(cluster: Cluster, a: Path, b: Path) -> Verdict:
     """One is opened as Slurm does it, and the other has been given a heading."""
     lines, late = numbered("job", 40), 0
@@ -72,7 +78,7 @@ def each_line_of_a_jobs_own_log_is_seen_elsewhere_when_it_has_returned(cluster: 
     return are_whole and not late, f"{late} lines were late; whole: {are_whole}"
 
 
-@case("K2")
+@case("A3004")
 def a_second_writer_overwrites_no_line_of_a_paused_node(cluster: Cluster, a: Path, b: Path) -> Verdict:
     lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
     for line in lines:
@@ -87,17 +93,71 @@ def a_second_writer_overwrites_no_line_of_a_paused_node(cluster: Cluster, a: Pat
 
 @case("A3000")
 def a_second_writer_overwrites_no_line_after_a_handover(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    hand_over = prepared(cluster, "rank", "handover", 0)
     lines, log = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES)
     for line in lines:
         os.write(log, line)
     with paused(cluster, a):
-        cluster.run("rank", "handover", 0).check_returncode()
+        hand_over()
         with (b / "log").open("r+b") as other:
             other.seek(0, os.SEEK_END)
             other.write(b"other\n")
     os.fsync(log)
     found = lines_of(b / "log")
     return found == [*lines, b"other\n"], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A3001")
+def a_second_writer_overwrites_no_line_beside_a_silent_follower(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, log, third = numbered("job", 10), os.open(a / "log", AS_SLURM_DOES), cluster.mount("c")
+    for line in lines[:-1]:
+        os.write(log, line)
+    os.fsync(log)
+    follower = os.open(third / "log", os.O_RDONLY)
+    with mmap.mmap(follower, 0, prot=mmap.PROT_READ) as pages:
+        assert pages[:3] == b"job"
+        with paused(cluster, third):
+            os.write(log, lines[-1])
+            with (b / "log").open("r+b") as other:
+                other.seek(0, os.SEEK_END)
+                other.write(b"other\n")
+    os.fsync(log)
+    found = lines_of(b / "log")
+    return found == [*lines, b"other\n"], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A3003")
+def a_writer_that_has_written_in_place_finds_the_true_end(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, log, other = numbered("job", 8), os.open(a / "log", AS_SLURM_DOES), os.open(b / "log", os.O_WRONLY)
+    for line in lines:
+        os.write(log, line)
+    os.pwrite(other, b"j", 0)
+    os.pwrite(other, b"other\n", os.lseek(other, 0, os.SEEK_END))
+    os.fsync(other)
+    os.fsync(log)
+    found = lines_of(b / "log")
+    return found == [*lines, b"other\n"], f"the log has {[line[:6] for line in found]}"
+
+
+@case("A3005")
+@on(small_pool)
+def a_full_store_refuses_a_logs_line_or_keeps_it(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    """The job's `close` comes while the store is full, and another node is the first to append once there is room."""
+    heading, log, accepted = numbered("job", 5), os.open(a / "log", AS_SLURM_DOES), []
+    for line in heading:
+        os.write(log, line)
+    leave_room(cluster)
+    written = errno_of(lambda: accepted.append(os.write(log, b"l" * OUTPUT)))
+    closed = errno_of(os.close, log)
+    with paused(cluster, a):
+        make_room(cluster)
+        assert soon(lambda: errno_of(append, b / "log", b"other\n") is None), "there was never room"
+    assert soon(lambda: errno_of(sync, a / "log") is None), "the log could never be synced"
+    text = (b / "log").read_bytes()
+    is_kept = text.startswith(b"".join(heading)) and b"other\n" in text and text.count(b"l") >= sum(accepted)
+    return is_kept and written in (None, errno.ENOSPC), (
+        f"the write gave {written} and the close {closed}; {text.count(b'l')} bytes of {sum(accepted)} accepted are there"
+    )
 
 
 @case("B2560")

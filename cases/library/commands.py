@@ -31,6 +31,18 @@ def pinned(cluster, mount, name, rank):
     cluster.run("pin", f"/{name}", rank).check_returncode()
 
 
+def prepared(cluster, *words):
+    """Returns what runs the command. To start it only then would hang, if this process has a file open on a paused mount."""
+    script = ["sh", "-c", 'read -r go && exec "$@"', "sh", *cluster.command, *map(str, words)]
+    process = subprocess.Popen(script, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+
+    def run():
+        process.communicate(b"go\n", timeout=120)
+        assert process.returncode == 0, words
+
+    return run
+
+
 def issue(cluster, name, *limits):
     cluster.run("credential", "issue", name, "--out", cluster.folder / name, *limits).check_returncode()
     # OpenSSL reads only the first version of PKCS #8.

@@ -237,6 +237,40 @@ def a_finished_upgrade_is_undone_by_a_restore(cluster, a, b):
     return found == {"kept": contents}, f"the old release has {list(found)}"
 
 
+@case("A3000")
+@by_hand
+@on(previous_release)
+def an_upgrade_ends_the_leases_on_logs_and_keeps_their_lines(cluster, a, b):
+    """The previous release buffers the lines of a job's own log. Its mount has some when the daemons change."""
+    (_, new), flags, written = releases(cluster), os.O_WRONLY | os.O_CREAT | os.O_APPEND, b""
+
+    def add_lines(log):
+        lines = [b"%d\n" % (len(written) + number) for number in range(6)]
+        return b"".join(line[: os.write(log, line)] for line in lines)
+
+    # A process that is started with the log open would wait for the paused mount.
+    script = f'read -r go && "{PREVIOUS}" "$@" down && "{cluster.binary}" "$@" up'
+    upgrade = subprocess.Popen(["sh", "-c", script, "sh", *cluster.command[1:]], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+    log, replaced = os.open(a / "log", flags), cluster.mounts[a]
+    written += add_lines(log)
+    replaced.send_signal(signal.SIGSTOP)
+    was_buffered = (b / "log").read_bytes() != written
+    upgrade.communicate(b"go\n", timeout=PATIENCE), replaced.send_signal(signal.SIGCONT)
+    assert upgrade.returncode == 0
+    staged(was_buffered, "no line was buffered")
+    wait_until(lambda: (b / "log").read_bytes() == written, "the buffered lines had landed")
+    written += add_lines(log)
+    seen = [(b / "log").read_bytes() == written]
+    fresh = add_lines(os.open(a / "fresh", flags))
+    seen.append((b / "fresh").read_bytes() == fresh)
+    wait_until(lambda: new.run("upgrade", "finish").returncode == 0, "the upgrade was finished")
+    written += add_lines(log)
+    subprocess.run([cluster.binary, "mount", "--replace", a, "--within", "20"], check=True, stdout=subprocess.DEVNULL)
+    written += add_lines(log)
+    seen.append((b / "log").read_bytes() == written)
+    return all(seen), f"lines were seen at once in the marked log, in a new one, and after the replacement: {seen}"
+
+
 def probe(directory, waits):
     """Notes when each call ended, and how long it took. Every tenth round waits for the store."""
     with open(waits, "w", buffering=1) as log:

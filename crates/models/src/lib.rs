@@ -12,7 +12,6 @@ mod early_votes;
 mod fencing;
 mod last_renewal;
 mod levels;
-mod logs;
 mod popular_links;
 mod programs;
 mod succession;

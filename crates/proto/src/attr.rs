@@ -46,7 +46,7 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`], [`SUPERSEDED`] or [`LOG`]. A directory
+    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`], [`SUPERSEDED`], [`LOG`] or [`WAS_RUNNING`]. A directory
     /// has [when it was moved](Core::moved_at) here.
     pub rdev: u32,
     /// Zero for a directory.
@@ -73,14 +73,19 @@ pub const SUPERSEDED: u32 = u32::MAX - 2;
 pub const PLANTED: u32 = u32::MAX - 3;
 /// Marks a [log](Core::is_log).
 pub const LOG: u32 = u32::MAX - 4;
+/// Marks a program that lost its execute bits while some client had the lock to run it.
+pub const WAS_RUNNING: u32 = u32::MAX - 5;
 
 impl Core {
     pub fn is_executable_file(&self) -> bool {
         self.kind == Kind::File && self.mode & 0o111 != 0
     }
 
-    /// Whether one client has taken a lease to buffer its appends, and no other has changed the contents since. The lease may
-    /// have ended. The mark is in the core so that an opening of any other file need not ask.
+    pub fn may_be_running(&self) -> bool {
+        self.is_executable_file() || (self.kind, self.rdev) == (Kind::File, WAS_RUNNING)
+    }
+
+    /// Whether a holder of release 0.3.0 has let one client buffer its appends, and no other has changed the contents since.
     pub fn is_log(&self) -> bool {
         (self.kind, self.rdev) == (Kind::File, LOG)
     }

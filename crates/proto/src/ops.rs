@@ -175,7 +175,7 @@ pub enum Query {
         file: Ino,
         length: std::time::Duration,
     },
-    /// For an opening for writing. It recalls any other client's lease on this [log](Core::is_log), and is then answered as
+    /// For an opening for writing. Only clients of 0.3.0 ask it. It waits for any other's lines of this [log](Core::is_log), and is then answered as
     /// `GetAttr` is, without the counts.
     RecallLog {
         file: Ino,
@@ -743,8 +743,7 @@ pub enum WriteKind {
     Begin,
     /// Like `Place`, but only these ranges have changed, which are sorted and apart. The other bytes are copies of what the file had.
     Rewrite { changed: Vec<Range<u64>> },
-    /// An `Append` that makes the file its client's [log](Core::is_log). If the outcome shows that, and the file is at the rank
-    /// that answers, the session has a lease on it.
+    /// An `Append` by which a client of 0.3.0 asks to buffer later ones, and to make the file its [log](Core::is_log). That is refused.
     AppendAndLease,
     /// An `Append` of lines that were acknowledged under that lease. It fails with `Overtaken` unless the file is still its
     /// client's log.

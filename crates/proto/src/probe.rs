@@ -105,12 +105,18 @@ pub enum Breach {
     NoReplay,
     /// A change does not revoke capabilities.
     NoRevoke,
-    /// Nobody waits for the lines that another client has buffered for its log.
-    UnrecalledLog,
-    /// A rank appends those lines although another client has changed the file.
-    LinesAfterARerun,
-    /// A client does not tell a successor of its leases on logs.
-    UnclaimedLog,
+    /// A successor changes contents and grants locks without waiting for its clients' hellos.
+    NoTimeForHellos,
+    /// That wait ends although hellos are still pouring in.
+    StormOutlastsHellos,
+    /// A client with a lease on pages listens to only one monitor.
+    PagesTrustOneMonitor,
+    /// A recall's time runs while it has yet to leave its rank.
+    UnsentRecallLapses,
+    /// A change has no deadline for the sake of its client's locks.
+    ChangeOutlivesLock,
+    /// A lock is granted before its waiters can have followed a takeover or a move.
+    QueueIsPassed,
     /// A client reads its cache after its lease has ended.
     EndlessCacheLease,
     /// What a client has lent on from its cache outlasts the lease.

@@ -207,7 +207,7 @@ pub enum Proviso {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// By the holder's [clock](ToClient::Clock). From then on the change is not made, unless its client gives a later one.
-    /// It is [`CHANGE_LIFETIME`] after a time that the clock had reached at the sending.
+    /// If the change destroys something, it is at most [`CHANGE_LIFETIME`] after a time that the clock had reached at the sending.
     pub deadline: Option<Instant>,
     /// See [`Caller::must_confirm`].
     pub must_confirm: bool,
@@ -359,7 +359,7 @@ pub enum ToRank {
     RangesDropped(Ino, RecallNo),
     /// The pages of this recall can go only after a write-back, which may be waiting for the recaller. So changes may pass them.
     MayPass(Ino, RecallNo),
-    /// Claims the lease on a log that the client had on its last connection. A `ReleaseLog` follows, unasked.
+    /// Claims the lease on a log that a client of 0.3.0 had on its last connection. A `ReleaseLog` follows, unasked.
     HoldLog {
         file: Ino,
         token: Option<OpenToken>,
@@ -526,7 +526,7 @@ pub enum ToClient {
     },
     /// This request for a writer's lock has been granted, and its reply will follow once that is durable.
     MayWriteProgram(RequestId),
-    /// Somebody waits for `ReleaseLog`. Unless the file only `is_moving`, it has another writer from now on.
+    /// Only a holder of 0.3.0 sends it, when somebody waits for `ReleaseLog`.
     RecallLog {
         file: Ino,
         is_moving: bool,

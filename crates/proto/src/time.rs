@@ -18,7 +18,7 @@ pub const HOLDER_LEASE: Duration = Duration::from_millis(500);
 /// A client may use what a rank has leased to it for this long after it sent the last query that the rank has
 /// answered. So this is also how long a dead client can hold up a change.
 pub const CACHE_LEASE: Duration = Duration::from_secs(1);
-/// How long a change of a file waits for another node to drop its pages, or to commit the lines of its log.
+/// How long a change of a file waits for another node to drop its pages.
 pub const RECALL_PATIENCE: Duration = Duration::from_secs(1);
 /// Behind a slow store every answer comes too late for that, so the rank's renewals then grant this instead.
 pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);

@@ -336,6 +336,7 @@ impl Files {
         if set.atime.is_some() {
             self.forget_read(handle.ino);
         }
+        self.begin_chmod(handle, &set).await;
         let client = &self.0.client;
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
             Done::Attr(attr) if client.is_synchronous() => {

@@ -7,7 +7,10 @@ use std::num::NonZero;
 
 use lru::LruCache;
 use rankfs_net::locks::Mutex;
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino, ops::ProgramUse};
+use rankfs_proto::{
+    Caller, Core, Errno, Handle, Ino,
+    ops::{ProgramUse, SetAttr},
+};
 
 use super::{Access, File, Files, Result};
 use crate::Held;
@@ -64,10 +67,20 @@ impl Files {
 
     /// For a file that has just been opened for writing.
     pub(super) async fn begin_writing(&self, file: Handle, core: &Core) -> Result<()> {
-        if core.is_executable_file() {
+        if core.may_be_running() {
             Box::pin(self.0.client.use_program(file, ProgramUse::Write)).await?;
         }
         Ok(())
+    }
+
+    /// Comes before a change of mode, since another node may start the file as soon as that has been made.
+    pub(super) async fn begin_chmod(&self, file: Handle, set: &SetAttr) {
+        let client = &self.0.client;
+        let may_be_run = set.mode_after(0).is_some_and(|mode| mode & 0o111 != 0);
+        if may_be_run && client.machine(|machine| machine.is_writing(file.ino)) {
+            // It fails beside a run, and the writer's commits are then refused too. A `chmod` is not.
+            _ = Box::pin(client.use_program(file, ProgramUse::Write)).await;
+        }
     }
 
     /// One that is still empty, or cannot be read, may be either.

@@ -180,6 +180,7 @@ impl ClientMachine {
         }
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate.clone()) {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
+            self.review_locks_deadline();
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate.clone())) {
             self.env.notices.push_back(Notice::Settled { ticket, result: result.clone() });

@@ -9,6 +9,8 @@
 //! or at the question, while its caller was alive.
 //! A mount that is too slow for that would hold up those readers, and so relies on keeping its caller after all. If it dies,
 //! its keeper does that, until the [last chance](ClientMachine::last_chance) of all its changes.
+//!
+//! The same deadline keeps a change from landing after a [lock](super::locks) that it may count on has gone. For that, commits have one too.
 
 use std::time::Duration;
 
@@ -32,6 +34,7 @@ pub(super) struct HoldersClock {
 }
 
 impl HoldersClock {
+    /// For a time before we heard it, this has passed on that clock too.
     fn at_least(self, now: Instant) -> Instant {
         self.shown + (now - self.heard_at) * (100 - DRIFT_PERCENT) / 100
     }
@@ -41,9 +44,22 @@ impl Sent {
     /// For a sending at this time.
     pub fn next_terms(&mut self, clock: Option<HoldersClock>, env: &Env) -> Terms {
         let deadline = self.extend(clock.filter(|_| self.order.expires()), env, CHANGE_LIFETIME);
+        let deadline = self.limit_by_locks(deadline, clock, env.locks_safe_until);
         let bars_readers = env.config.dies_with_its_callers && self.order.destroys();
         let must_confirm = self.order.caller.must_confirm;
         Terms { deadline, must_confirm, bars_readers, is_before_sync: false }
+    }
+
+    fn limit_by_locks(
+        &self,
+        deadline: Option<Instant>,
+        clock: Option<HoldersClock>,
+        safe_until: Option<Instant>,
+    ) -> Option<Instant> {
+        let counts_on_locks = self.order.alters_files() && self.order.is_wanted();
+        let limit =
+            clock.zip(safe_until).filter(|_| counts_on_locks).map(|(clock, until)| clock.at_least(until));
+        deadline.into_iter().chain(limit).min()
     }
 
     /// One that is sent only to be refused needs no deadline.
@@ -83,6 +99,7 @@ impl ClientMachine {
         self.review_doubt();
         // The first question's guard is enough on a good link, and lets a job that is killed in an append go at once.
         let can_keep = self.keeps_killed_callers && question > 0;
+        let safe_until = self.locks_safe_until();
         let (session, env) = self.session(rank);
         let Some(sent) = session.window.get_mut(id) else { return };
         if !sent.order.is_wanted() {
@@ -93,6 +110,7 @@ impl ClientMachine {
         let clock = session.link.clock.filter(|_| sent.order.expires() || (can_keep && sent.order.appends()));
         let deadline = sent.extend(clock, env, (2 * since_last).clamp(CHANGE_LIFETIME, LONGEST_LIFETIME));
         let is_kept = can_keep && deadline.is_some();
+        let deadline = sent.limit_by_locks(deadline, session.link.clock, safe_until);
         session.link.send(ToRank::Wanted { id, question, deadline, is_kept }, env);
     }
 }

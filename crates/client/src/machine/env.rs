@@ -54,6 +54,8 @@ pub(super) struct Env {
     pub waits: Waits,
     pub programs: Programs,
     pub pages: PageLeases,
+    /// If the client has locks: no change that is sent now may be made after this.
+    pub locks_safe_until: Option<Instant>,
     pub spares: Spares,
     pub job_names: super::meter::JobNames,
     pub has_heard_of_limits: bool,
@@ -83,6 +85,7 @@ impl Env {
             waits: Waits::default(),
             programs: Programs::default(),
             pages: PageLeases::default(),
+            locks_safe_until: None,
             spares: Spares::default(),
             job_names: <_>::default(),
             has_heard_of_limits: false,

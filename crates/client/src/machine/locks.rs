@@ -7,6 +7,9 @@
 //! A lock also guards other files, whose ranks know nothing of it, and a client that is cut off from the lock's rank
 //! cannot hear of its loss. So well before that rank could evict it, the client is *in doubt*: it sends no change, and
 //! withdraws those that wait at a rank. They are all made once the doubt has passed.
+//!
+//! A withdrawal travels behind its change, which may be in a long queue. So while the client has a lock, each change also has a
+//! [deadline](super::deadlines) that its rank checks, before any lock's rank could evict the client.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -19,7 +22,9 @@ use rankfs_proto::{
     machine::Conn,
     mark,
     ops::{Change, SetAttr, WriteKind},
+    probe::Breach,
     session::ToRank,
+    time::{DRIFT_PERCENT, EVICT_AFTER},
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +33,10 @@ use crate::lock_set::LockSet;
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
 const DOUBTED_AFTER: Duration = Duration::from_secs(30);
+
+/// No change is made after this much silence of a lock's rank. That is short of an eviction however the clocks drift.
+const SAFE_FOR: Duration = Duration::from_secs(38);
+const _: () = assert!(SAFE_FOR.as_secs() * (100 + DRIFT_PERCENT as u64) < EVICT_AFTER.as_secs() * 100);
 
 /// What a rank says of a lock that this client holds.
 pub enum LockNews {
@@ -145,8 +154,28 @@ impl ClientMachine {
             .any(|session| is_unsure(session) && self.locks.any_exclusive_through(session.id, &self.env.kept))
     }
 
+    /// For the changes that are sent from now on. It takes every session to have a lock, which spares a search through them all.
+    /// A deadline that is too early only costs a question, whose answer has the [exact one](Self::locks_safe_until).
+    pub(super) fn review_locks_deadline(&mut self) {
+        self.env.locks_safe_until = self.safe_until(|_| true);
+    }
+
+    /// Until when no rank can have given away an exclusive lock. None if there is no such lock.
+    pub(super) fn locks_safe_until(&self) -> Option<Instant> {
+        self.safe_until(|session| self.locks.any_exclusive_through(session, &self.env.kept))
+    }
+
+    fn safe_until(&self, has_a_lock: impl Fn(SessionId) -> bool) -> Option<Instant> {
+        if self.locks.held.is_empty() || Breach::ChangeOutlivesLock.planted() {
+            return None;
+        }
+        let sessions = self.sessions.values().filter(|session| has_a_lock(session.id));
+        sessions.map(|session| session.silence.reaches(SAFE_FOR)).min()
+    }
+
     /// It must come before any change is sent again.
     pub(super) fn review_doubt(&mut self) {
+        self.review_locks_deadline();
         if self.is_in_doubt(self.env.now) {
             self.withdraw_changes();
         }
@@ -246,8 +275,10 @@ impl ClientMachine {
     }
 
     pub(super) fn on_lock_awaited(&mut self, file: Ino, lock: FileLock, mark: WaitMark, hops: u8) {
-        // If it has gone since, the waiter is about to get it.
-        if self.locks.held.get(&file).is_some_and(|held| held.within(lock).next().is_some())
+        // If its owner has given up or weakened any of it, the waiter may be about to get what it wants. Otherwise its mark comes again.
+        if self.locks.covers(file, lock)
+            && self.locks.within(file, lock).all(|(held, _)| held.mode == lock.mode)
+            && !self.env.kept.has_part_of(file, lock)
             && let Some(news) = &mut self.locks.news
         {
             news.push_back(LockNews::Awaited { owner: lock.owner, mark, hops });

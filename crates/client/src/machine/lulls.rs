@@ -60,6 +60,11 @@ impl Silence {
         now - self.counts_from
     }
 
+    /// The earliest time at which the rank may have counted this much.
+    pub fn reaches(&self, length: Duration) -> Instant {
+        self.counts_from + length
+    }
+
     pub fn is_long(&self, now: Instant) -> bool {
         now - self.confirmed_at >= ASK_AFTER
     }

@@ -98,7 +98,7 @@ use rankfs_proto::{
     level::Misfit,
     machine::{Conn, Effect, Event, Machine},
     ops::{Change, ProgramUse},
-    session::{RequestId, ToClient, ToRank},
+    session::{RequestId, ToClient},
     time::CACHE_LEASE,
     token::OpenToken,
 };
@@ -566,8 +566,8 @@ impl ClientMachine {
             ToClient::RecallRanges(file, recall) => self.on_recall(rank, file, Some(recall)),
             ToClient::Passed(file, no) => _ = self.env.pages.passed.insert((file, rank, no)),
             ToClient::PassedAreGone(file, no) => _ = self.env.pages.passed.remove(&(file, rank, no)),
-            // A process of 0.3.0 that this one has replaced had the lease, and has committed its lines.
-            ToClient::RecallLog { file, .. } => self.tell_lessor(rank, ToRank::ReleaseLog(file)),
+            // Only a holder of release 0.3.0 sends it, and only for a lease that this client never takes.
+            ToClient::RecallLog { .. } => {}
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
@@ -662,6 +662,9 @@ impl ClientMachine {
             self.deposit_for_unreachable_holders();
             self.ask_after_locks();
             self.tick_searches();
+            if self.env.pages.has_leases() && self.env.config.snapshot.is_none() {
+                self.monitors.listen_to_all(self.env.now);
+            }
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);
             self.appeals.tick(sessions, &self.routes.map, &mut self.monitors, &mut self.env);

@@ -2,6 +2,9 @@
 //! its map, and subscribes to all of them if it does not answer, so that a monitor that is silent or behind cannot
 //! delay a takeover. To do so at once would cost every client two handshakes whenever a rank is merely busy.
 //!
+//! A client with a lease on pages always subscribes to them all. Its programs read those pages with no call that could worry it,
+//! and a successor waits only a second for its hello. So it must hear of one at once, even if a monitor has died with the holder.
+//!
 //! If no monitor is heard, the servers are asked in turn, since a client that cannot learn of a new holder would be
 //! evicted by it.
 
@@ -13,6 +16,7 @@ use rankfs_proto::{
     control::{ClientWait, Control, MapUpdate, MonitorList, Published, RankMap},
     machine::Conn,
     mark,
+    probe::Breach,
     time::outwait,
 };
 
@@ -33,6 +37,8 @@ const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 /// a slow cluster would keep its monitors busy with handshakes.
 const FIRST_LINGER: Duration = Duration::from_secs(10);
 const LONGEST_LINGER: Duration = Duration::from_secs(600);
+/// A node that runs one job after another makes no new handshakes for each.
+const LINGER_AFTER_LEASES: Duration = Duration::from_secs(60);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
 const ASK_A_SERVER_EVERY: Duration = Duration::from_secs(3);
@@ -325,7 +331,14 @@ impl Monitors {
         if let Some(dropped_at) = self.all_until.filter(|until| *until <= now) {
             self.relapses = if now - dropped_at < LONGEST_LINGER { self.relapses + 1 } else { 0 };
         }
-        self.all_until = Some(now + backoff(FIRST_LINGER, self.relapses, LONGEST_LINGER));
+        self.all_until = self.all_until.max(Some(now + backoff(FIRST_LINGER, self.relapses, LONGEST_LINGER)));
+    }
+
+    /// For a client with a lease on pages, at each tick.
+    pub fn listen_to_all(&mut self, now: Instant) {
+        if !Breach::PagesTrustOneMonitor.planted() {
+            self.all_until = self.all_until.max(Some(now + LINGER_AFTER_LEASES));
+        }
     }
 
     fn fail(&mut self, index: usize, env: &mut Env) {

@@ -107,6 +107,11 @@ impl PageLeases {
         files.into_iter().for_each(|file| link.send(ToRank::MayStore { file, token: tokens.get(file) }, env));
     }
 
+    /// Those that are being asked for count. A tick soon follows each such query, and each claim.
+    pub fn has_leases(&self) -> bool {
+        !(self.leases.is_empty() && self.asked_for.is_empty())
+    }
+
     fn note_recall(env: &mut Env, rank: RankId, file: Ino) {
         if env.pages.storing.contains(&file) {
             let look_at = env.now + LOOK_AT_A_RECALL_EVERY;
@@ -411,7 +416,7 @@ impl ClientMachine {
         self.tell_lessor(rank, ToRank::ReleasePages(file));
     }
 
-    pub(super) fn tell_lessor(&mut self, rank: RankId, message: ToRank) {
+    fn tell_lessor(&mut self, rank: RankId, message: ToRank) {
         if let Some(session) = self.sessions.get(&rank) {
             session.link.send(message, &mut self.env);
         }

@@ -262,6 +262,11 @@ impl ClientMachine {
         *self.env.programs.runs.entry(file).or_default() += 1;
     }
 
+    /// Whether the file is open for writing.
+    pub fn is_writing(&self, file: Ino) -> bool {
+        self.writing.contains_key(&file)
+    }
+
     /// Says whether a poll must follow.
     pub fn end_run(&mut self, file: Ino) -> bool {
         let programs = &mut self.env.programs;

@@ -106,6 +106,8 @@ impl ClientMachine {
             secret, serial, stats, programs, pages, seen,
             // The successor has its own.
             config: _, now: _, wake: _, rng: _, out: _, notices: _, waits: _, spares: _, job_names: _, sync_habit: _,
+            // Each welcome works it out anew.
+            locks_safe_until: _,
             // These last only for one connection.
             has_heard_of_limits: _, delayed: _, delayed_until: _,
             // There are none at rest.

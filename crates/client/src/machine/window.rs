@@ -109,7 +109,7 @@ impl Order {
         }
     }
 
-    /// Whether it has a [deadline](super::deadlines). A commit has none, since its bytes may have been acknowledged.
+    /// Whether it has a [deadline](super::deadlines) for its caller's sake. A commit has none, since its bytes may have been acknowledged.
     pub fn expires(&self) -> bool {
         use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
         matches!(

@@ -8,7 +8,10 @@
 //! request that its caller waits for, and no half of a program is ever durable without that lock.
 
 use rankfs_proto::{
-    Errno, Ino, RankId, mark,
+    Core, Errno, Ino, RankId,
+    attr::WAS_RUNNING,
+    level::Level,
+    mark,
     ops::{Outcome, ProgramUse, UseStep},
     probe::Breach,
 };
@@ -24,6 +27,8 @@ use crate::{
 const RIVALS_PER_REQUEST: usize = 48;
 /// Each new lock looks at this many of its own kind, so those of ended sessions go faster than new ones can come.
 const SWEPT_PER_LOCK: usize = 2;
+
+const MARKS_FROM: Level = Level(3);
 
 /// A client with one of the two locks.
 pub type Rival = (u64, ProgramUser);
@@ -102,6 +107,21 @@ pub(super) fn guard_change(view: &mut View, author: &Author, file: &Node) -> Ste
         return Err(Errno::TextBusy.into());
     }
     locks.take_for_change(author, file)
+}
+
+/// For a change of attributes. An opening for writing goes by the core, which must go on showing that a program may be running.
+pub(super) fn mark_if_running(view: &mut View, old: &Core, file: &mut Node) -> Step<()> {
+    if file.core().is_executable_file() && file.core().rdev == WAS_RUNNING {
+        file.inode.core.rdev = 0;
+    } else if old.is_executable_file()
+        && !file.core().is_executable_file()
+        && file.core().rdev == 0
+        && view.map.level >= MARKS_FROM
+        && Locks::open(view, file)?.head.runners > 0
+    {
+        (file.inode.core.rdev, view.plan.safe_only) = (WAS_RUNNING, true);
+    }
+    Ok(())
 }
 
 /// For a file that has just been made.

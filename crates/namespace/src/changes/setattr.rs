@@ -58,7 +58,8 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
         core.version = set.min_version;
     }
 
-    if *core != old {
+    programs::mark_if_running(view, &old, &mut node)?;
+    if *node.core() != old {
         view.save(&node)?;
     }
     if set.size.is_some() {

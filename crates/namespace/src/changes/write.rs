@@ -60,7 +60,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     }
     require(write.min_size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     require(write.if_version.is_none_or(|version| version == file.core().version), Errno::Again)?;
-    require(write.kind != WriteKind::AppendIfAlone || logs::admits_lines(&file, author), Errno::Overtaken)?;
+    require(write.kind != WriteKind::AppendIfAlone || logs::is_authors(&file, author), Errno::Overtaken)?;
     require(!matches!(write.mtime, Some(SetTime::To(time)) if time.nanos >= 1_000_000_000), Errno::Invalid)?;
 
     if file.rank != view.rank {
@@ -87,7 +87,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
         WriteKind::Append | WriteKind::AppendIfAlone => landing = append(view, author, &mut file, write)?,
         WriteKind::AppendAndLease => {
             append(view, author, &mut file, write)?;
-            logs::make_authors(&mut file, author);
+            logs::answer_wish_for_lease(&mut file, author, view.budget.is_repeating());
         }
         WriteKind::Erase(bytes) => {
             require(write.extents.is_empty(), Errno::Invalid)?;

@@ -65,7 +65,8 @@ impl Coherence {
             self.capabilities.close_cache(session.cache);
             self.drop_revokes(cx, no, session.revokes);
             self.end_leases_of(cx, no);
-            self.logs.end_session(cx, no);
+            self.logs.release_all(cx, no);
+            self.hellos.note_ended(no);
         }
         self.looks.note_everything(None, cx.now.instant);
         let seq = cx.db.submitted() + 1;
@@ -83,6 +84,8 @@ impl Coherence {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         (session.conn, session.reader) = (Some(conn), None);
         session.revokes.messages().for_each(|revoke| cx.send_without_lease(conn, revoke));
+        self.logs.release_all(cx, no);
+        self.pages.note_reconnected(no);
     }
 
     pub fn prefetch_sessions(&self, numbers: impl Iterator<Item = SessionNo> + Clone) {

@@ -2,12 +2,12 @@
 //!
 //! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
 //! - A lease on a file's [`pages`] lets a node's kernel keep its contents. It is recalled before another node changes those.
-//! - A lease on one of the [`logs`] lets a node buffer its appends. It is recalled before another node writes there.
 //! - A *read grant* is a journaled note that a session may hold capabilities in a directory, and an *intent* that it
 //!   may have early replies there. A successor may know nothing finer until the session is back.
 
 mod absent;
 mod absent_readers;
+mod arrivals;
 mod atimes;
 mod cache_lease;
 mod caches;
@@ -45,10 +45,12 @@ pub use self::{
 };
 use self::{
     absent_readers::AbsentReaders,
+    arrivals::Arrivals,
     caches::SessionCache,
     capabilities::Capabilities,
+    hellos::Hellos,
     intents::Intents,
-    logs::LogLeases,
+    logs::LogClaims,
     looks::Looks,
     pages::PageLeases,
     readers::{Board, Readers},
@@ -62,7 +64,7 @@ pub struct Coherence {
     capabilities: Capabilities,
     readers: Readers,
     pages: PageLeases,
-    pub logs: LogLeases,
+    pub logs: LogClaims,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
     absent_readers: AbsentReaders,
@@ -77,8 +79,8 @@ pub struct Coherence {
     former_counts: HashMap<Ino, Vec<FormerCounts>>,
     intents: Intents,
     absent: Absent,
-    /// The inherited sessions that have yet to say what they hold.
-    unready: BTreeSet<SessionNo>,
+    pub hellos: Hellos,
+    pub arrivals: Arrivals,
     pub unclaimed: Unclaimed,
     pub looks: Looks,
 }
@@ -92,7 +94,7 @@ impl Coherence {
             capabilities,
             readers: Readers::new(board.clone()),
             pages: PageLeases::default(),
-            logs: LogLeases::default(),
+            logs: LogClaims::default(),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
             absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),
@@ -104,7 +106,8 @@ impl Coherence {
             former_counts: HashMap::default(),
             intents: Intents::default(),
             absent: Absent::new(cx.db.ledger()),
-            unready: cx.db.ledger().sessions.keys().copied().collect(),
+            hellos: Hellos::new(cx),
+            arrivals: Arrivals::default(),
             unclaimed: Unclaimed::new(board),
             looks: Looks::default(),
         }
@@ -161,5 +164,6 @@ impl Coherence {
     pub fn sweep(&mut self, now: Instant) {
         self.capabilities.sweep(now);
         self.vacating.sweep(now);
+        self.arrivals.sweep(now);
     }
 }

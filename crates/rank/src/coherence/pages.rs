@@ -4,7 +4,7 @@
 //! This is apart from the capabilities, since a node may take long to drop its pages, and may have to commit some first.
 //! Its other revokes must not queue behind that.
 //!
-//! A recall that is not answered *lapses*. The client still gets it before it can learn of the change, or else it has a new
+//! A recall that is not answered [in time](patience) *lapses*. The client still gets it before it can learn of the change, or else it has a new
 //! connection, and doubts all its leases. So a lapse leaves a node with old pages only until it next opens or locks the file,
 //! and nothing here needs to be journaled.
 //!
@@ -12,6 +12,7 @@
 //!
 //! A lease also covers the file's [size](sizes), which only a truncation that shortens it recalls.
 
+mod patience;
 mod ranges;
 mod sizes;
 mod storers;
@@ -36,6 +37,7 @@ use rankfs_proto::{
 };
 
 use self::{
+    patience::Patience,
     ranges::{Ranges, Recall, Recalls},
     sizes::Truncation,
     storers::{LOOK_AT_STORERS_EVERY, Silence},
@@ -129,6 +131,11 @@ impl PageLeases {
         cause.ends_leases(plan, is_leased).collect()
     }
 
+    /// The recall that it would have answered may have gone with its last connection.
+    pub(super) fn note_reconnected(&mut self, no: SessionNo) {
+        self.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
+    }
+
     pub fn is_leased_but_to(&self, no: SessionNo, file: Ino) -> bool {
         self.holders(file).any(|holder| holder != no) && !Breach::UncountedCache.planted()
     }
@@ -187,7 +194,7 @@ impl Coherence {
             leases.recalled.remove(&no);
             leases.unrecalled.insert(no);
         }
-        if asked.open.iter().all(|it| cx.now.instant < it.lapses) {
+        if asked.open.iter().all(|it| !it.patience.is_over(cx.now.instant)) {
             leases.storers.entry(no).and_modify(|overdue| *overdue = None);
         }
         self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
@@ -297,8 +304,8 @@ impl Coherence {
         cause: Cause,
         revoked: Progress<()>,
     ) -> Progress<()> {
-        self.await_hellos(cx, || cause.ends_leases(plan, |_| true).next().is_some())?;
-        let revoked = self.recall_logs(cx, plan, cause).and(revoked);
+        self.hellos.await_leases(cx.now.instant, || cause.ends_leases(plan, |_| true).next().is_some())?;
+        self.logs.await_lines_for(cx, plan, cause)?;
         let files = self.pages.ended_by(plan, cause);
         if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;
@@ -335,33 +342,6 @@ impl Coherence {
             }
         }
         Ok(())
-    }
-
-    /// A change that recalls pages also waits for the lines of other nodes' [logs](super::logs). Such lines themselves wait for
-    /// none: the file's row has shown that theirs is its only writer.
-    fn recall_logs(&mut self, cx: &mut Context, plan: &Plan, cause: Cause) -> Progress<()> {
-        if matches!(cause, Cause::Change(_, Change::Write { write, .. }) if write.kind == WriteKind::AppendIfAlone)
-        {
-            return Ok(());
-        }
-        let mut logs: Vec<_> = cause.ends_leases(plan, |file| self.logs.is_leased(file)).collect();
-        // They would undo a time that is set after they were written.
-        if let Cause::Change(author, Change::SetAttr { node, set: SetAttr { mtime: Some(_), .. }, .. }) =
-            cause
-        {
-            logs.push((node.ino, Some(author)));
-        }
-        logs.into_iter().map(|(file, writer)| self.recall_log(cx, file, writer)).fold(Ok(()), Result::and)
-    }
-
-    /// For an opening for writing, which waits only for the log's lines. But its first change will need the pages of the log's
-    /// followers. If the silent writer's node is among those, both recalls should lapse in the same second.
-    pub fn recall_log_for_opener(&mut self, cx: &mut Context, file: Ino, opener: SessionNo) -> Progress<()> {
-        let recalled = self.recall_log(cx, file, Some(opener));
-        if recalled.is_err() {
-            self.recall(cx, file, Some(opener), &ranges::all());
-        }
-        recalled
     }
 
     /// For a session that wants the lease for itself alone.
@@ -430,8 +410,8 @@ impl Coherence {
 
     fn send_recall(&mut self, cx: &mut Context, no: SessionNo, file: Ino, ranges: Ranges) {
         self.pages.last_recall += 1;
-        let lapses = cx.now.instant + RECALL_PATIENCE;
-        let recall = Recall { no: self.pages.last_recall, ranges, lapses, passed_by: None };
+        let patience = Patience::new(cx.now.instant);
+        let recall = Recall { no: self.pages.last_recall, ranges, patience, passed_by: None };
         self.tell(cx, no, message_for(file, &recall));
         let leases = self.pages.files.get_mut(&file).expect("the session has a lease");
         leases.unrecalled.remove(&no);
@@ -465,7 +445,9 @@ impl Coherence {
         self.pages.sessions[&no].is_deaf && self.has_lapsed(no, now) && !self.pages.is_storer(no, file)
     }
 
-    pub fn lapse_recalls(&mut self, cx: &mut Context, silence: impl Silence) {
+    /// With `was_held_up`, the rank itself has not run for a while.
+    pub fn lapse_recalls(&mut self, cx: &mut Context, was_held_up: bool, silence: impl Silence) {
+        self.note_unsent_recalls(cx, was_held_up);
         self.lapse_size_recalls(cx, &silence);
         let unwanted = self.pages.kept_free.extract_if(|_, until| *until <= cx.now.instant);
         for file in unwanted.map(|(file, _)| file).collect::<BTreeSet<_>>() {
@@ -480,7 +462,8 @@ impl Coherence {
         for file in self.pages.owed.clone() {
             let leases = &self.pages.files[&file];
             // Its cache lease may have outlasted its first recall by a moment, in which this one was sent.
-            let is_overdue = |no| leases.asked[&no].open[0].lapses <= now || self.is_gone_deaf(no, file, now);
+            let is_overdue =
+                |no| leases.asked[&no].open[0].patience.is_over(now) || self.is_gone_deaf(no, file, now);
             let overdue = leases.recalled.iter().filter(|&&no| is_overdue(no));
             for no in overdue.copied().collect::<Vec<_>>() {
                 if !self.pages.waits_for_storer(no, file, now, &silence) {
@@ -492,7 +475,7 @@ impl Coherence {
         }
     }
 
-    pub(super) fn tell(&self, cx: &mut Context, no: SessionNo, message: ToClient) {
+    fn tell(&self, cx: &mut Context, no: SessionNo, message: ToClient) {
         if let Some(conn) = self.sessions.get(&no).and_then(|session| session.conn) {
             cx.send_without_lease(conn, message);
         }

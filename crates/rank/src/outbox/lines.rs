@@ -47,6 +47,10 @@ impl Lines {
         self.lines.contains_key(&conn)
     }
 
+    pub fn of(&self, conn: Conn) -> impl Iterator<Item = &Message> {
+        self.lines.get(&conn).into_iter().flatten().map(|it| &it.message)
+    }
+
     pub fn join(&mut self, conn: Conn, needs: Needs, message: Message) {
         let encoded = postcard::experimental::serialized_size(&message).unwrap_or_default();
         let bytes = size_of::<Waiting>() + encoded;

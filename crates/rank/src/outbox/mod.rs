@@ -148,6 +148,11 @@ impl Outbox {
         !self.lines.are_full()
     }
 
+    /// The messages that have yet to leave.
+    pub fn in_line_for(&self, conn: Conn) -> impl Iterator<Item = &Message> {
+        self.lines.of(conn)
+    }
+
     /// Sends all that the last append, or the last word from a witness, allows.
     pub fn advance(&mut self, db: &Database<Ledger>) {
         self.witnesses.set_durable(db.durable());

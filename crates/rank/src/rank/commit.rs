@@ -118,6 +118,9 @@ impl Rank {
     fn record(&mut self, plan: &Plan, edits: Edits, rows: Rows, early_for: Option<SessionNo>) -> Seq {
         let inodes =
             (plan.local.inodes_added != 0).then_some(Edit::Inodes { added: plan.local.inodes_added });
+        if !plan.remote.is_empty() {
+            self.coherence.arrivals.note(self.cx.now.instant, &plan.local);
+        }
         let seq = self.cx.db.commit_unhurried(rows, edits.into_iter().chain(inodes));
         let claims = plan.claims.iter().map(|claim| (claim.resource, claim.mode));
         self.coherence.wrote(self.cx.now.instant, claims, seq, early_for);
@@ -165,9 +168,6 @@ impl Rank {
         let seq = self.record(&plan, edits, rows, is_own_at_once.then_some(no));
         if !early {
             self.cx.db.hurry(seq);
-        }
-        if replay.is_none() {
-            self.coherence.lease_log_if_asked(&mut self.cx, no, &request.change, &outcome);
         }
         self.note_program_use((no, conn), &request, &outcome);
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);

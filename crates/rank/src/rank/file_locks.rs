@@ -11,6 +11,7 @@ use rankfs_proto::{
     lock::{FileLock, HOLDERS_TIME, LockMode},
     mark,
     ops::Query,
+    probe::Breach,
     session::ToClient,
     time::RENEW_EVERY,
 };
@@ -50,6 +51,8 @@ impl Rank {
         let now = self.cx.now.instant;
         if lock.mode != LockMode::Unlock {
             self.await_whole_queue(file)?;
+            // Nobody was called while the queue was being made anew.
+            self.call_waiters(file, &lock);
         }
         if self
             .lock_waiters
@@ -64,10 +67,13 @@ impl Rank {
     /// After a takeover or a move, the longest waiter need not be the first to come back.
     fn await_whole_queue(&self, file: Ino) -> Progress<()> {
         let now = self.cx.now.instant;
-        if self.lock_waiters.may_lack_waiters(file, now) {
+        let has_arrived = self.coherence.arrivals.may_lack_waiters(file, now);
+        if Breach::QueueIsPassed.planted() {
+            return Ok(());
+        } else if has_arrived || self.lock_waiters.may_lack_waiters(file, now) {
             return Err(Wait::Until(now + LOOK_AT_A_NEW_QUEUE_EVERY).into());
         }
-        self.coherence.await_hellos(&self.cx, || true)
+        self.coherence.hellos.await_waiters(now)
     }
 
     /// For a lock or an unlock that has been applied. It need not be durable, since a call promises nothing.

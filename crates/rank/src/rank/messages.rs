@@ -286,7 +286,7 @@ impl Rank {
             }
             ToRank::HoldLog { file, token } => {
                 if could_write(cx, sessions, no, file, token) {
-                    coherence.lease_log(cx, no, file)
+                    coherence.logs.claim(cx.now.instant, no, file)
                 }
             }
             ToRank::ReleaseLog(file) => coherence.logs.release(cx, no, file),
@@ -341,6 +341,7 @@ impl Rank {
         if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
             self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);
+            self.coherence.hellos.note_welcomed(self.cx.now.instant, no);
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }

@@ -356,7 +356,8 @@ impl Rank {
         self.ticks += 1;
         self.review_waits(TICK + late.min(PAUSE));
         self.coherence.lapse_revokes(&mut self.cx);
-        self.coherence.lapse_recalls(&mut self.cx, |no, now| {
+        self.coherence.hellos.excuse(self.cx.now.instant, late);
+        self.coherence.lapse_recalls(&mut self.cx, late > TICK, |no, now| {
             self.sessions.contact(no, now).map(|(_, silence)| silence)
         });
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));

@@ -44,8 +44,8 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
-        let is_about_contents = || matches!(task.query, Query::Pages { .. } | Query::RecallLog { .. });
-        self.coherence.await_hellos(&self.cx, is_about_contents)?;
+        let recalls = || matches!(task.query, Query::Pages { alone: true, .. } | Query::RecallLog { .. });
+        self.coherence.hellos.await_leases(self.cx.now.instant, recalls)?;
         let pages_of = match task.query {
             Query::Pages { file, alone } if task.snapshot.is_none() => Some((file, alone)),
             _ => None,
@@ -79,7 +79,7 @@ impl Rank {
         if let (&Query::RecallLog { file }, Answer::Node(_), None) = (&task.query, &answer, task.snapshot)
             && !task.identity.read_only
         {
-            self.coherence.recall_log_for_opener(&mut self.cx, file, task.session)?;
+            self.coherence.logs.await_lines(&mut self.cx, file, Some(task.session))?;
         }
         self.callers.admit_reader(&mut self.cx, began, &plan)?;
         if matches!(task.query, Query::Manage(Manage::LastRecord)) {

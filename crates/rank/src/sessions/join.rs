@@ -227,7 +227,7 @@ impl Sessions {
             return Err(Violation("ready out of turn"));
         };
         session.stage = Stage::Replaying(std::mem::take(replays));
-        coherence.note_ready(no);
+        coherence.hellos.note_ready(cx.now.instant, no);
         self.replay_next(cx, coherence, no);
         Ok(())
     }

@@ -257,6 +257,7 @@ impl Transactions {
         }
         edits.extend((!tombstones.is_empty()).then_some(Edit::Departure(cx.now.wall)));
         let seq = cx.db.commit(rows, tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
+        coherence.arrivals.note(cx.now.instant, part);
         for &lock @ (resource, mode) in locks {
             let author = (is_covered && mode == Mode::Adjusting).then(|| early::author_of(part));
             // Its rows may come from a rank that has shown them until now.

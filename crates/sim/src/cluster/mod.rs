@@ -233,6 +233,17 @@ impl Cluster {
         self.clients.len() - 1
     }
 
+    /// Has another process go on as this client, as `mount --replace` does. It must be at rest, with no call open and no file held.
+    pub fn replace_process(&mut self, client: ClientId) {
+        let (node, config) =
+            (self.clients[client], Config { seed: self.dice.any(), ..self.settings[client].1.clone() });
+        let old = self.world.machine::<ClientMachine>(node).expect("it is running");
+        assert_eq!(old.check_at_rest(), Ok(()));
+        let mut new = ClientMachine::new(config);
+        new.resume(self.world.clock(node).instant, old.save());
+        self.world.replace(node, new);
+    }
+
     /// The client itself or, if that has stopped, one that has been connected in its place.
     pub fn serving(&mut self, mut client: ClientId) -> ClientId {
         while self.history.has_stopped(client) {

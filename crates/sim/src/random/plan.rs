@@ -62,7 +62,7 @@ pub enum Jobs {
     Readers,
     /// Trees get and lose quotas, while clients change, link and rename what is in them, and move it between ranks
     Quotas,
-    /// As `contents`, but jobs append to logs that are mostly their own, under leases
+    /// As `contents`, but jobs append to logs that are mostly their own, and wait for each append's commit
     Logs,
 }
 

@@ -102,8 +102,9 @@ impl FileSystem {
             }
             Fact::Core(_, core) => {
                 let stored: u64 = node.extents.iter().map(Extent::length).sum();
-                // The reference has no clock, and so no time for a directory's move.
-                let rdev = if core.moved_at().is_some() { core.rdev } else { node.core.rdev };
+                // The reference has no clock, and so no time for a directory's move. Nor does it know who runs a program.
+                let was_running = core.may_be_running() && !core.is_executable_file() && node.core.rdev == 0;
+                let rdev = if core.moved_at().is_some() || was_running { core.rdev } else { node.core.rdev };
                 Core { holes: core.holes, rdev, ..node.core.clone() } == *core
                     && core.holes + stored <= core.size
             }

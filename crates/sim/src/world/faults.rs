@@ -41,6 +41,11 @@ impl<W: Watcher> World<W> {
         self.cuts[from * MAX_NODES + to] += 1;
     }
 
+    /// All that `from` sends to `to` from now on arrives this much later, as behind the queue of a slow link. Nothing is lost.
+    pub fn set_queue(&mut self, from: NodeId, to: NodeId, length: Duration) {
+        self.queues.insert((from, to), length);
+    }
+
     pub fn mend(&mut self, from: NodeId, to: NodeId) {
         self.cuts[from * MAX_NODES + to] -= 1;
         if !self.is_cut(from, to) {

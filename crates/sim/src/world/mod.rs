@@ -97,6 +97,8 @@ pub struct World<W> {
     links: Vec<[Socket; 2]>,
     /// For each sender and receiver, how many partitions lie between them.
     cuts: Vec<u8>,
+    /// For some senders and receivers, how long each packet waits besides its usual time.
+    queues: FxHashMap<(NodeId, NodeId), Duration>,
     /// Dialer and listener. Connections that the listener dials get through.
     barriers: Vec<(NodeId, NodeId, Barrier)>,
     /// The store does nothing with these for now.
@@ -127,6 +129,7 @@ impl<W: Watcher> World<W> {
             nodes,
             links,
             cuts,
+            queues: FxHashMap::default(),
             barriers: Vec::new(),
             stuck,
             slow: Vec::new(),
@@ -180,13 +183,24 @@ impl<W: Watcher> World<W> {
     }
 
     pub fn start<M: Machine + 'static>(&mut self, node: NodeId, machine: M) {
+        self.host(node, machine);
+        self.nodes[node].clock = Clock::new(&mut self.dice, self.weather.drift);
+        self.run(node);
+    }
+
+    /// Ends the node's process in favour of another, which has the same clock.
+    pub fn replace<M: Machine + 'static>(&mut self, node: NodeId, machine: M) {
+        self.crash(node, false);
+        self.host(node, machine);
+        self.run(node);
+    }
+
+    fn host<M: Machine + 'static>(&mut self, node: NodeId, machine: M) {
         assert!(!self.is_up(node), "{} is already running", self.name(node));
         self.note(node, format_args!("starts"));
         let timer = self.reach(&MemoryStore::new());
         let host = Host::new(machine, timer, self.dice.fork(), self.weather.slowest_job);
         self.nodes[node].process = Some(Box::new(host));
-        self.nodes[node].clock = Clock::new(&mut self.dice, self.weather.drift);
-        self.run(node);
     }
 
     /// Turns take no time unless this says so. Events that arrive during one wait, so the node can be overloaded.

@@ -110,7 +110,9 @@ impl<W: Watcher> World<W> {
     }
 
     fn transmit(&mut self, to: End, packet: Packet) {
-        let earliest = self.now + self.weather.network_delay(&mut self.dice);
+        let path = (self.socket(to.other()).owner.node, self.socket(to).owner.node);
+        let queued_for = self.queues.get(&path).copied().unwrap_or_default();
+        let earliest = self.now + queued_for + self.weather.network_delay(&mut self.dice);
         let socket = self.socket(to);
         if !socket.severed {
             socket.last_arrival = socket.last_arrival.max(earliest);

@@ -11,8 +11,8 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, kept_locks, loans, looks, order, page_leases, programs, readers, shared_directories, snapshots,
-    stops, store_limits, unreachable, witnesses,
+    file_locks, garbage, kept_locks, loans, looks, order, page_leases, programs, readers, shared_directories,
+    snapshots, stops, store_limits, unreachable, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -637,4 +637,35 @@ fn former_counts_after_a_reply() {
 #[test]
 fn newest_too_soon() {
     is_noticed_by_chance(Breach::NewestTooSoon, Jobs::Mixed, "something newer was sent or stored");
+}
+
+#[test]
+fn no_time_for_hellos() {
+    is_noticed_by_script(Breach::NoTimeForHellos, page_leases::timers::handover_beside_a_short_pause);
+}
+
+#[test]
+fn storm_outlasts_hellos() {
+    is_noticed_by_script(Breach::StormOutlastsHellos, page_leases::timers::storm_of_hellos);
+}
+
+#[test]
+fn pages_trust_one_monitor() {
+    is_noticed_by_script(Breach::PagesTrustOneMonitor, page_leases::timers::takeover_beside_a_silent_monitor);
+}
+
+#[test]
+fn unsent_recall_lapses() {
+    is_noticed_by_script(Breach::UnsentRecallLapses, page_leases::timers::recall_behind_a_stalled_store);
+}
+
+#[test]
+fn change_outlives_lock() {
+    is_noticed_by_script(Breach::ChangeOutlivesLock, file_locks::timers::commit_in_a_long_queue);
+}
+
+#[test]
+fn queue_is_passed() {
+    is_noticed_by_script(Breach::QueueIsPassed, file_locks::timers::newcomer_beside_a_move);
+    is_noticed_by_script(Breach::QueueIsPassed, file_locks::timers::newcomer_beside_a_handover);
 }

@@ -1,6 +1,8 @@
 //! Lock tables larger than the random workload makes. Its reference knows only a file's first bytes, so these
 //! tests judge the answers themselves.
 
+pub mod timers;
+
 use rankfs_client::{
     Error,
     machine::{Read, Value},

@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use rankfs_client::machine::{ClientMachine, Read, Value};
+use rankfs_client::machine::{ClientMachine, LockNews, Read, Value};
 use rankfs_proto::{
     Errno, Handle, Kind,
     lock::{
         FileLock, KEPT_FOR, LockFamily,
         LockMode::{self, Exclusive, Shared, Unlock},
+        WaitMark,
     },
-    ops::{Change, Outcome},
+    ops::{Change, Outcome, Query},
 };
 use rankfs_sim::{
     check::history::ClientId,
@@ -66,6 +67,24 @@ fn a_kept_lock_costs_no_request_and_is_in_nobodys_way() {
     assert_eq!(set(&mut scene, B, file, whole(Exclusive)), Some(Outcome::Done));
     assert_eq!(set(&mut scene, A, file, whole(Shared)), Some(Outcome::Error(Errno::Again)));
     scene.end();
+}
+
+/// Such a mark would close a circle of waits through an owner that holds nothing.
+#[test]
+fn a_waiters_mark_goes_only_to_an_owner_that_really_has_the_lock() {
+    for is_held in [false, true] {
+        let (mut scene, file) = kept_by_a();
+        machine(&mut scene, A).refer_lock_news();
+        if is_held {
+            set(&mut scene, A, file, whole(Exclusive));
+        }
+        let mark = WaitMark { began: <_>::default(), secret: 1 };
+        let query = Query::AwaitLock { file: file.ino, lock: whole(Exclusive), mark, hops: 0 };
+        scene.by(B).read(Read::Raw { rank: 0, query }).unwrap();
+        scene.run_for(millis(5));
+        let news = machine(&mut scene, A).next_lock_news();
+        assert_eq!(matches!(news, Some(LockNews::Awaited { .. })), is_held);
+    }
 }
 
 #[test]

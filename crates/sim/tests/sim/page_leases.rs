@@ -6,6 +6,8 @@
 //! - If its programs may store to the pages, that holds too while it has been out of touch for less time than an eviction takes.
 //! - A node that has opened the file keeps no page that is older than a change which was answered before, whatever has failed.
 
+pub mod timers;
+
 use std::time::Duration;
 
 use rankfs_client::machine::{ClientMachine, PageNews, Read, Value};

@@ -11,10 +11,11 @@ use std::{collections::BTreeSet, ops::Range};
 use rangemap::RangeSet;
 use rankfs_namespace::{Plan, rows::SessionNo};
 use rankfs_proto::{
-    Instant,
     ops::{Change, WriteKind},
     session::RecallNo,
 };
+
+use super::Patience;
 
 /// No kernel has smaller pages.
 const PAGE_BYTES: u64 = 4096;
@@ -35,7 +36,7 @@ pub(super) struct Recalls {
 pub(super) struct Recall {
     pub no: RecallNo,
     pub ranges: Ranges,
-    pub lapses: Instant,
+    pub patience: Patience,
     /// Once changes may pass it: the authors of those that have.
     pub passed_by: Option<BTreeSet<SessionNo>>,
 }

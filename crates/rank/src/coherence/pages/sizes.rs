@@ -12,14 +12,13 @@ use std::collections::BTreeSet;
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Ino, Instant, mark,
+    Ino, mark,
     ops::{Change, SetAttr},
     probe::Breach,
     session::ToClient,
-    time::RECALL_PATIENCE,
 };
 
-use super::{Coherence, LOOK_AT_STORERS_EVERY, PageLeases, Silence};
+use super::{Coherence, LOOK_AT_STORERS_EVERY, PageLeases, Patience, Silence};
 use crate::{
     context::Context,
     tasks::{Progress, Wait},
@@ -29,10 +28,10 @@ use crate::{
 pub(super) struct Truncation {
     author: SessionNo,
     /// Those that have been told, and have yet to take their locks.
-    awaited: BTreeSet<SessionNo>,
+    pub awaited: BTreeSet<SessionNo>,
     /// Those whose own truncations come later.
     queued: BTreeSet<SessionNo>,
-    lapses: Instant,
+    pub patience: Patience,
 }
 
 impl PageLeases {
@@ -70,11 +69,15 @@ impl Coherence {
                 self.take_lease_away(cx, no, file);
                 continue;
             }
-            let (lapses, (awaited, queued)) = (cx.now.instant + RECALL_PATIENCE, Default::default());
-            let truncation =
-                self.pages.truncations.entry(file).or_insert(Truncation { author, awaited, queued, lapses });
+            let (patience, (awaited, queued)) = (Patience::new(cx.now.instant), Default::default());
+            let truncation = self.pages.truncations.entry(file).or_insert(Truncation {
+                author,
+                awaited,
+                queued,
+                patience,
+            });
             truncation.awaited.insert(no);
-            truncation.lapses = lapses;
+            truncation.patience = Patience::new(cx.now.instant);
         }
         let waits = self.pages.truncations.get(&file).is_some_and(|it| !it.awaited.is_empty());
         if waits && !Breach::UnfencedTruncation.planted() && !Breach::NoRecall.planted() {
@@ -102,14 +105,17 @@ impl Coherence {
             .pages
             .truncations
             .iter()
-            .filter(|&(&file, it)| it.lapses <= cx.now.instant || is_in_vain(file, it));
+            .filter(|&(&file, it)| it.patience.is_over(cx.now.instant) || is_in_vain(file, it));
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
             let (now, awaited) = (cx.now.instant, self.pages.truncations[&file].awaited.clone());
             // Each is asked about, so that their times run side by side.
             if awaited.into_iter().filter(|&no| self.pages.waits_for_storer(no, file, now, silence)).count()
                 > 0
             {
-                self.pages.truncations.entry(file).and_modify(|it| it.lapses = now + LOOK_AT_STORERS_EVERY);
+                self.pages
+                    .truncations
+                    .entry(file)
+                    .and_modify(|it| it.patience = Patience::until(now + LOOK_AT_STORERS_EVERY));
                 continue;
             }
             for no in self.pages.end_truncation(cx, file).into_iter().flat_map(|it| it.awaited) {
