@@ -111,3 +111,35 @@ def damage_that_needs_no_repair_does_not_cost_a_restore_its_undoing(cluster, a, 
         damage(parts, "unreadable")
     run(cluster, "restore", cluster.folder / "backup"), run(cluster, "restore", "--undo", "--yes")
     return (start(cluster) / "later").exists(), "the later file is back"
+
+
+def two_lives(cluster):
+    """Each is restored from one backup with no record of the other, and writes the same files. The first is backed up."""
+    back_up(cluster)
+    for letter in (b"A", b"B"):
+        (cluster.folder / "cluster/last-restore").unlink(missing_ok=True)
+        top = restore_from_nothing(cluster)
+        (top / "small").write_bytes(letter * 3000), (top / "large").write_bytes(letter * IN_A_BLOCK)
+        sync(top / "large"), run(cluster, "snapshot", "create", "for-its-pack")
+        if letter == b"A":
+            run(cluster, "backup", cluster.folder / "other")
+    stop(cluster)
+
+
+@case("A2783")
+def a_repair_takes_no_pack_of_a_restore_that_everything_has_forgotten(cluster, *_):
+    two_lives(cluster), lose(cluster, "rank.*.pack.*")
+    repair(cluster, "--yes", "--backup", cluster.folder / "other")
+    small = start(cluster) / "small"
+    return not small.exists(), f"it reads {small.exists() and small.read_bytes()[:3]}"
+
+
+@case("A2783")
+def a_restore_spoils_nothing_of_one_that_everything_had_forgotten(cluster, *_):
+    two_lives(cluster)
+    if (restored := cluster.run("restore", cluster.folder / "other")).returncode == 0:
+        run(cluster, "restore", "--undo", "--yes")
+    top = start(cluster)
+    found = [fails((top / name).read_bytes) or (top / name).read_bytes()[:1] for name in ("small", "large")]
+    run(cluster, "check")
+    return found == [b"B", b"B"], f"the files read {found}; {restored.stderr}"

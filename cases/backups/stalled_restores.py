@@ -5,8 +5,9 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
-from library.backups import IN_A_BLOCK, back_up, start, stop
+from library.backups import IN_A_BLOCK, back_up, restore, start, stop
 from library.ceph import own_ceph
 from library.commands import run
 from library.damage import stored
@@ -40,21 +41,23 @@ def with_stopper(cluster, removal):
     return os.environ | {"LD_LIBRARY_PATH": str(folder), "REAL_LIBRADOS": str(renamed), "STOP_AT": str(removal)}
 
 
-def stop_daemons(cluster):
+def stop_daemons(cluster, but=None):
     """Ceph's go on."""
     status = cluster.status()
     for path, process in cluster.mounts.items():
         subprocess.run(["umount", path], check=True), process.wait()
     cluster.mounts = {}
     for daemon in status["monitors"] + status["standbys"] + status["ranks"]:
-        os.kill(daemon["pid"], signal.SIGKILL)
+        if daemon["pid"] != but:
+            os.kill(daemon["pid"], signal.SIGKILL)
+    time.sleep(0.5)
 
 
 def stalled_restore(cluster, removal):
     stop_daemons(cluster)
-    restore = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"], env=with_stopper(cluster, removal))
-    staged(os.WIFSTOPPED(os.waitpid(restore.pid, os.WUNTRACED)[1]), "the restore has ended")
-    return restore
+    command = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"], env=with_stopper(cluster, removal))
+    staged(os.WIFSTOPPED(os.waitpid(command.pid, os.WUNTRACED)[1]), "the restore has ended")
+    return command
 
 
 @case("F3150")
@@ -78,14 +81,14 @@ def a_restore_that_wakes_after_its_rerun_or_an_undoing_deletes_nothing_on_ceph(c
 def a_start_ends_a_restore_that_has_erased_nothing(cluster, a, _):
     """It is stopped once it has claimed its generation. The file system is then started, used and stopped again."""
     back_up(cluster), stop(cluster)
-    restore = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup", "--yes"])
-    while not stored(cluster, "generation.1") and restore.poll() is None:
+    command = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup", "--yes"])
+    while not stored(cluster, "generation.1") and command.poll() is None:
         pass
-    restore.send_signal(signal.SIGSTOP)
+    command.send_signal(signal.SIGSTOP)
     staged(cluster.run("up").returncode == 0, "it had begun to erase")
     (new := start(cluster) / "new").write_text("synced"), sync(new), stop(cluster)
-    restore.send_signal(signal.SIGCONT)
-    return restore.wait() == 1 and (start(cluster) / "new").exists(), f"the restore exited with {restore.returncode}"
+    command.send_signal(signal.SIGCONT)
+    return command.wait() == 1 and (start(cluster) / "new").exists(), f"the restore exited with {command.returncode}"
 
 
 @case("F3159")
@@ -107,3 +110,21 @@ def a_restore_onto_a_lost_metadata_pool_leaves_an_upgrade_open(cluster, *_):
     run(cluster, "restore", cluster.folder / "backup"), run(cluster, "up", "--ranks", 4)
     said = run(cluster, "upgrade")
     return "upgrade finish" in said, said
+
+
+@case("F3167")
+@on(lambda _: ["--ranks", 1, "--standbys", 1])
+def a_holder_that_wakes_after_an_undoing_keeps_no_successor_out(cluster, *_):
+    """Its machine is suspended, so it runs nothing and takes no connection."""
+    back_up(cluster), restore(cluster)
+    holder = cluster.status()["ranks"][0]
+    stop_daemons(cluster, but=holder["pid"])
+    os.kill(holder["pid"], signal.SIGSTOP)
+    rule = f"tcp dport {holder['address'].split(':')[1]} reject with tcp reset;"
+    table = f"table inet t {{ chain o {{ type filter hook output priority 0; {rule} }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+    run(cluster, "restore", "--undo", "--yes")
+    subprocess.run(["nft", "delete", "table", "inet", "t"], check=True)
+    os.kill(holder["pid"], signal.SIGCONT), time.sleep(3), os.kill(holder["pid"], signal.SIGKILL)
+    up = subprocess.run(["timeout", "60", *cluster.command, "up"], capture_output=True, text=True, check=False)
+    return up.returncode == 0 and cluster.run("check").returncode == 0, f"`up` exited with {up.returncode}"

@@ -13,7 +13,7 @@ from library.bad_disk import make_unreadable
 from library.commands import run
 from library.damage import damage, repair, stored
 from library.releases import mount_snapshot
-from library.rig import MIB, case, fails, staged, sync
+from library.rig import MIB, case, descend, fails, staged, sync
 from library.waiting import comes_true, wait_until
 
 
@@ -191,3 +191,36 @@ def the_guides_rsync_line_copies_a_file_whose_size_and_time_are_the_same(cluster
     words = ["rsync", *shlex.split(options), f"{mount_snapshot(cluster, 'tuesday')}/", cluster.folder / "copy"]
     subprocess.run(words, input=listed, text=True, check=True)
     return (cluster.folder / "copy/state").read_bytes() == contents, options
+
+
+@case("F3168")
+def one_repair_finds_the_lost_pack_that_a_snapshots_damaged_table_hides(cluster, a, _):
+    contents = write(a / "small", 3000)
+    back_up(cluster), run(cluster, "snapshot", "create", "kept")
+    tables, ((pack, *_),) = {parts[0] for parts in stored(cluster, "rank.0.table.*")}, stored(cluster, "*.pack.*")
+    discard(a / "small"), stop(cluster)
+    [table.unlink() for table in tables if table.exists()], pack.unlink()
+    report = repair(cluster, "--yes", "--backup", cluster.folder / "backup")
+    start(cluster)
+    is_sound = cluster.run("check").returncode == 0
+    return is_sound and (mount_snapshot(cluster, "kept") / "small").read_bytes() == contents, report["damaged"]
+
+
+@case("F3168")
+def a_fetch_makes_a_path_of_any_depth(cluster, a, _):
+    name = "d" * 200
+    os.mkdir("deepest", dir_fd=descend(a, 60, name)), back_up(cluster)
+    done = cluster.run("backup", cluster.folder / "backup", "--fetch", "/", "--to", cluster.folder / "copy")
+    found = subprocess.run(["find", cluster.folder / "copy", "-name", "deepest"], capture_output=True, check=False).stdout
+    subprocess.run(["rm", "-rf", cluster.folder / "copy"], check=True)
+    return done.returncode == 0 and len(found) > 12_000, done.stderr[-200:] or "it is there"
+
+
+@case("F3168")
+def a_file_that_was_left_out_is_called_so_and_its_removal_is_no_loss(cluster, a, _):
+    (a / "scratch").mkdir(), write(a / "scratch/file", IN_A_BLOCK), back_up(cluster, "--exclude", "/scratch")
+    top = restore_from_nothing(cluster)
+    said = refused(cluster, "check")
+    discard(top / "scratch/file"), run(cluster, "snapshot", "create", "later")
+    report = repair(cluster)
+    return "had left it out" in said and report["clean"], f"{said} {report['damaged']}"

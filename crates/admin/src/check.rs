@@ -43,6 +43,7 @@ use tokio::task::spawn_blocking;
 pub use crate::contents::Look;
 use crate::{
     Admin,
+    backup::omissions,
     contents::{Flaws, LOOKS_AT_ONCE, Needed, find_lost},
     repair::{
         past,
@@ -162,8 +163,14 @@ pub async fn check_blocks(
     look: Look,
 ) -> Result<(Vec<String>, Flaws)> {
     let (_, data) = open_pools(dir).await?;
+    let pool = data.clone();
     let LostBlocks { lacks, mut flaws, of_dead_chunks } =
-        with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, scope, look)).await?;
+        with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &pool, scope, look)).await?;
+    let omitted = if lacks.is_empty() {
+        Default::default()
+    } else {
+        spawn_blocking(move || omissions::load(&data)).await??
+    };
     // A block that a file has let go of may be deleted at any time, and no file ever has it again.
     let mut report = Vec::new();
     for ((rank, ino), missing) in lacks {
@@ -171,7 +178,10 @@ pub async fn check_blocks(
         if still_needed.is_none() {
             flaws.retain(|block, _| !missing.contains(block));
         }
-        report.extend(still_needed.map(|block| lost_contents(ino, &block)));
+        report.extend(still_needed.map(|block| match omissions::has(&omitted, &block) {
+            true => format!("inode {ino} has no contents, since the backup that was restored had left it out: delete the file"),
+            false => lost_contents(ino, &block),
+        }));
     }
     if !of_dead_chunks.is_empty() {
         flaws.extend(with_scan(client, Unapplied::Apply, |scan| still_named(scan, of_dead_chunks)).await?);

@@ -89,7 +89,7 @@ pub fn of_rank(images: &[RankImage], rank: RankId) -> Option<&RankImage> {
 impl Frozen {
     pub fn open(images: &[RankImage], store: &SharedStore) -> Result<Frozen> {
         let open = |image: &RankImage| {
-            block_on(image.rows(store.clone())).with_context(|| format!("rank {} is damaged", image.rank))
+            block_on(image.rows(store.clone())).with_context(|| format!("cannot read rank {}", image.rank))
         };
         let ranks: Vec<_> = images.par_iter().map(open).collect::<Result<_>>()?;
         let (mut bounds, mut rows) = (Vec::new(), 0);

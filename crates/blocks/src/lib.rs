@@ -14,5 +14,5 @@ mod write;
 
 pub use format::{SEGMENT_BYTES, stored_bytes};
 pub use read::{Index, ReadError, get, owner};
-pub use soundness::{bad_segments, is_sound, merge};
+pub use soundness::{bad_segments, is_another, is_sound, merge};
 pub use write::{Upload, encrypt, reindex};

@@ -1,8 +1,8 @@
-//! Which parts of a whole stored object are sound. Nothing here decrypts.
+//! Which parts of a whole stored object are sound.
 
 use std::ops::Range;
 
-use rankfs_proto::block::Block;
+use rankfs_proto::{Ino, block::Block};
 
 use crate::format::{self, ENTRY_BYTES, SEGMENT_BYTES};
 
@@ -48,4 +48,16 @@ pub fn merge(block: &Block, damaged: &[u8], copy: &[u8]) -> Option<Vec<u8>> {
         }
     }
     has_gained.then_some(merged)
+}
+
+/// Whether this is the whole object of some other block, which has the same name. It agrees with its own index, and that is
+/// not this block's, even with damage mended. `owner` is this block's file.
+pub fn is_another(block: &Block, owner: Ino, object: &[u8]) -> bool {
+    let unlabelled = (object.len() as u64).saturating_sub(format::stored_bytes(0));
+    let entries = unlabelled.div_ceil(u64::from(SEGMENT_BYTES) + ENTRY_BYTES as u64);
+    let size = unlabelled.saturating_sub(entries * ENTRY_BYTES as u64) as u32;
+    let Some(index) = object.get(format::index_span(size)).filter(|_| size > 0) else { return false };
+    let other = Block { size, digest: format::hash(index), ..*block };
+    bad_segments(&other, object).is_some_and(|bad| bad.is_empty())
+        && crate::reindex(block, owner, object).is_none()
 }

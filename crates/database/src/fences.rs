@@ -21,6 +21,7 @@ use crate::{
     failure::{Failure, Fallible},
     journal::Writer,
     objects::{Object, Objects},
+    undoing,
 };
 
 /// Even if half of all objects hang, one rank in 256 has none left.
@@ -67,6 +68,9 @@ pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<Option<Guards
 
 async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
     let found = objects.guard(fence).await?;
+    if undoing::is_from_before(found, epoch) {
+        return Err(Failure::Fenced);
+    }
     if found.epoch < epoch {
         objects.seal(fence, epoch).await?;
     }

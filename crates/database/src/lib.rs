@@ -30,6 +30,7 @@ pub mod salvage;
 mod snapshot;
 mod table;
 mod tuning;
+mod undoing;
 mod waits;
 mod work;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rankfs_proto::{
-    Level,
+    Epoch, Level,
     control::{MAP_OBJECT, RankMap},
     ids::Generation,
     token::ClusterKey,
@@ -59,15 +59,16 @@ pub async fn find_damage(store: &SharedStore) -> Option<String> {
     }
 }
 
-/// Every rank is left vacant. Epochs and versions go on from the new generation, so that whoever remembers an earlier
+/// Every rank is left vacant, at the epoch `start`. Versions go on from its generation too, so that whoever remembers an earlier
 /// map takes this one for newer. With a new key, no old token or receipt counts.
 pub async fn restore_map(
     store: &SharedStore,
     mut map: RankMap,
-    generation: Generation,
+    start: Epoch,
     key: ClusterKey,
 ) -> Result<(), String> {
-    map.ranks.iter_mut().for_each(|slot| (slot.epoch, slot.holder) = (generation.first_epoch(), None));
+    let generation = Generation::of(start);
+    map.ranks.iter_mut().for_each(|slot| (slot.epoch, slot.holder) = (start, None));
     (map.version, map.standbys, map.on_trial) = (generation.first_version(), Vec::new(), Vec::new());
     // The monitors may have moved since.
     map.monitors.clear();

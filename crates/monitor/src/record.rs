@@ -113,8 +113,8 @@ impl Record {
 
     pub fn add_ranks(&mut self, count: usize) {
         let total = self.notes.len() + count;
-        let generation = Generation::of(self.map.ranks.first().map_or(0, |slot| slot.epoch));
-        let vacant = RankSlot { epoch: generation.first_epoch(), holder: None, service: Service::Serving };
+        let epoch = Generation::start_before(self.map.ranks.first().map_or(0, |slot| slot.epoch));
+        let vacant = RankSlot { epoch, holder: None, service: Service::Serving };
         Arc::make_mut(&mut self.map).ranks.resize(total, vacant);
         self.notes.resize(total, RankDetails::default());
     }

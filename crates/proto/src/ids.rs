@@ -22,14 +22,21 @@ impl Generation {
     pub const BITS: u32 = 6;
     pub const LAST: Generation = Generation((1 << Self::BITS) - 1);
     const EPOCH_SHIFT: u32 = 32 - Self::BITS;
+    const BETWEEN_STARTS: Epoch = 256;
 
     pub fn of(epoch: Epoch) -> Generation {
         Generation((epoch >> Self::EPOCH_SHIFT) as u8)
     }
 
-    /// Whether it is the epoch of a rank that has had no holder in its generation.
-    pub fn begins_with(epoch: Epoch) -> bool {
-        epoch == Generation::of(epoch).first_epoch()
+    /// Where a restore has its ranks' epochs begin. If both pools and the cluster's folder forget a restore, the next one has
+    /// the same generation. Tables and packs are named after epochs, so with this those of the two do not pass for each other.
+    pub fn random_start(self, random: u64) -> Epoch {
+        self.first_epoch() + Generation::start_before(random % (1 << (Self::EPOCH_SHIFT - 1)))
+    }
+
+    /// The last epoch up to this one at which a rank may begin.
+    pub fn start_before(epoch: Epoch) -> Epoch {
+        epoch - epoch % Self::BETWEEN_STARTS
     }
 
     pub fn first_epoch(self) -> Epoch {

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rankfs_database::inspect::RankImage;
 use rankfs_namespace::rows::{Chunk, Key, ORIGIN_XATTR, Outline, decode};
 use rankfs_proto::{
@@ -42,6 +43,8 @@ use crate::{
 
 /// Their rows are in memory together, with up to 64 KiB of contents each.
 const FILES_AT_ONCE: usize = 2048;
+/// That leaves room for one more name.
+const LONGEST_PATH: usize = 3800;
 
 #[derive(Default)]
 pub struct Fetched {
@@ -69,6 +72,8 @@ struct Fetcher<'a> {
     meter: Meter,
     /// For errors.
     target: &'a Path,
+    /// Deep directories that are kept open, by the paths of their descriptors, each with its path in the target.
+    shortcuts: Mutex<BTreeMap<PathBuf, (File, PathBuf)>>,
 }
 
 #[derive(Default)]
@@ -95,6 +100,7 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
         left_out: LeftOut::of(&folder, catalog)?,
         meter: Meter::new("fetching", None),
         target,
+        shortcuts: Mutex::default(),
     };
     let top = fetcher.rows.find(wanted)?.with_context(|| {
         format!("{name} has no {}: give a path with no symbolic link", wanted.escape_ascii())
@@ -123,10 +129,10 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
                 UNREADABLE
             );
             let names = links.iter().map(|link| (link.ino, place_of(link))).collect_vec();
-            places.extend(
-                links.iter().zip(&names).filter(|(link, _)| link.is_directory).map(|(_, it)| it.clone()),
-            );
-            names.chunks(FILES_AT_ONCE).try_for_each(|names| fetcher.make(names.to_vec(), &mut progress))
+            names.chunks(FILES_AT_ONCE).try_for_each(|names| fetcher.make(names.to_vec(), &mut progress))?;
+            let directories = links.iter().zip(names).filter(|(link, _)| link.is_directory);
+            places.extend(directories.map(|(_, (ino, place))| (ino, fetcher.shortened(place))));
+            Ok(())
         })
     })?;
     let Progress { mut fetched, mut directories, .. } = progress;
@@ -134,6 +140,7 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
     if !fetched.problems.is_empty() {
         folder.ensure_it_still_has(name)?;
     }
+    directories.par_iter().try_for_each(|(place, ..)| sync_directory(place))?;
     // A directory that cannot be written cannot be moved either.
     let top = (!directories.is_empty()).then(|| directories.remove(0));
     for (place, node, body) in directories.iter().rev() {
@@ -155,19 +162,43 @@ pub fn fetch(path: &Destination, snapshot: Option<&str>, wanted: &[u8], target: 
             let set = set_attributes(&path_of(&made).join("."), &node, &body);
             fetched.problems.extend(set.err().map(|it| fetcher.explain(&staged, it)));
         }
-        // The files' bytes have been synced, and their names and attributes have not.
-        rustix::fs::syncfs(File::open(path_of(&held))?)
-            .with_context(|| format!("cannot sync {}", target.display()))?;
+        sync_directory(beside)?;
     }
     Ok(Fetched { bytes: fetcher.meter.copied(), ..fetched })
 }
 
 const STAGED: &str = "fetched";
 
+/// One that this user may not read cannot be synced.
+fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path)
+        .map_or(Ok(()), |it| it.sync_all())
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
 impl Fetcher<'_> {
-    fn explain(&self, place: &Path, error: anyhow::Error) -> String {
+    /// A path by which to make the directory's entries. Linux takes none of over 4,096 bytes.
+    fn shortened(&self, place: PathBuf) -> PathBuf {
+        // If it cannot be opened, each name that is then too long is reported.
+        let Some(Ok(opened)) = (place.as_os_str().len() > LONGEST_PATH).then(|| File::open(&place)) else {
+            return place;
+        };
+        let (short, shown) = (path_of(&opened), self.shown(&place));
+        self.shortcuts.lock().insert(short.clone(), (opened, shown));
+        short
+    }
+
+    /// As the user will find it.
+    fn shown(&self, place: &Path) -> PathBuf {
+        let shortcuts = self.shortcuts.lock();
+        let by_a_shortcut =
+            place.ancestors().find_map(|it| Some(shortcuts.get(it)?.1.join(place.strip_prefix(it).ok()?)));
         let below = place.iter().skip_while(|name| *name != STAGED).skip(1);
-        format!("{:?}: {error:#}", self.target.iter().chain(below).collect::<PathBuf>())
+        by_a_shortcut.unwrap_or_else(|| self.target.iter().chain(below).collect())
+    }
+
+    fn explain(&self, place: &Path, error: anyhow::Error) -> String {
+        format!("{:?}: {error:#}", self.shown(place))
     }
 
     fn make(&self, names: Vec<(Ino, PathBuf)>, progress: &mut Progress) -> Result<()> {

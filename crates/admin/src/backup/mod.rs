@@ -171,7 +171,8 @@ async fn back_up_blocking(
             earlier,
             options: &options,
         };
-        with_threads(|| copy_out.run())
+        // Whatever has failed after a read with no answer is no sign of damage.
+        with_threads(|| copy_out.run()).or_else(|error| folder.ensure_answered().and(Err(error)))
     };
     let free = |backups: &[Backup]| with_threads(|| sweep(&folder, backups));
     let mut copied = copy(&backups);

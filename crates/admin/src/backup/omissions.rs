@@ -10,7 +10,7 @@ use rankfs_proto::ids::Generation;
 use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::named::Named;
+use super::named::{Named, block_called};
 
 /// That makes an object of 10 MiB at most.
 const WORDS_PER_LIST: usize = 1 << 19;
@@ -28,6 +28,10 @@ pub fn store(data: &SharedStore, generation: Generation, blocks: &Named) -> Resu
             .with_context(|| format!("cannot write {name} to the data pool"))?;
     }
     Ok(())
+}
+
+pub fn has(omitted: &Named, object: &str) -> bool {
+    block_called(object).is_some_and(|block| omitted.has(block.id))
 }
 
 /// Those of all restores so far.

@@ -239,7 +239,15 @@ impl Restore<'_> {
             },
         };
         let data = &self.cluster.sparing_data;
-        let put_back = PutBack { folder, ranks: &index.ranks, catalog, left_out, data, before_writing };
+        let put_back = PutBack {
+            folder,
+            ranks: &index.ranks,
+            catalog,
+            left_out,
+            data,
+            before_writing,
+            keeps_others: has_a_file_system && self.present == Present::Keep,
+        };
         let lost = with_threads(|| put_back.run())?;
         if let Some(first) = lost.first() {
             folder.ensure_it_still_has(&index.snapshot.name)?;
@@ -281,8 +289,13 @@ impl Restore<'_> {
             .iter()
             .try_for_each(|image| block_on(image.clone().install(store.clone(), generation)))?;
         block_on(leftovers::store(store.clone(), generation, left_over))?;
-        block_on(restore_map(store, self.index.map.clone(), generation, ClusterKey(rand::random())))
-            .map_err(anyhow::Error::msg)
+        block_on(restore_map(
+            store,
+            self.index.map.clone(),
+            generation.random_start(rand::random()),
+            ClusterKey(rand::random()),
+        ))
+        .map_err(anyhow::Error::msg)
     }
 }
 

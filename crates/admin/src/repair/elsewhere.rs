@@ -14,7 +14,7 @@ use rankfs_proto::{Ino, RankId, block::Block, control::MAP_OBJECT};
 use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
 use rankfs_store::{StoreError, remains};
 
-use super::{Damaged, Repair, Report, past, plan::Plan, unindexed};
+use super::{Damaged, Repair, Report, contents::Scope, past, plan::Plan, unindexed};
 use crate::{
     backup::{Mend, Mender},
     contents::Flaws,
@@ -56,9 +56,6 @@ impl Elsewhere {
             }
         }
         found.examine_snapshots(repair, plan, seen, mender)?;
-        found.backed_up = repair.backups.contents.take_planned();
-        let put_back = found.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack));
-        found.report.damaged.extend(put_back);
         // All has been read by now.
         for object in repair.unopenable.take() {
             found.note(
@@ -73,6 +70,34 @@ impl Elsewhere {
             found.unindexed.insert(object, block);
         }
         Ok(found)
+    }
+
+    /// A damaged table hides the contents that it names. So the snapshots are searched again once `harm`, and that of retired
+    /// ranks, has been put back. Says whether there was any.
+    pub fn put_back_tables(
+        &mut self,
+        repair: &Repair,
+        harm: &[Harm],
+        lost_contents: &BTreeSet<String>,
+    ) -> Result<bool> {
+        let all = harm.iter().chain(self.estates.values().flat_map(|estate| &estate.harm));
+        let objects = all.filter(|it| it.remedy == Remedy::PutBack).map(|it| it.object.clone()).collect_vec();
+        for object in &objects {
+            let copy =
+                repair.backups.get(object)?.with_context(|| format!("the backup has lost {object}"))?;
+            repair.replace(object, copy)?;
+        }
+        if objects.is_empty() {
+            return Ok(false);
+        }
+        let (seen, mender) = (std::mem::take(&mut self.new_flaws), Some(&repair.backups.contents));
+        self.examine_snapshots(
+            repair,
+            &Plan::make(repair, Scope::Only(lost_contents), mender)?,
+            seen,
+            mender,
+        )?;
+        repair.backups.ensure_unchanged().map(|()| true)
     }
 
     fn examine_snapshots(
@@ -112,6 +137,10 @@ impl Elsewhere {
             self.report.damaged.push(Damaged::contents(&object, Remedy::GiveUp));
             self.report.add_damaged_snapshots(plan, &ids);
         }
+        self.backed_up = repair.backups.contents.planned();
+        self.report
+            .damaged
+            .extend(self.backed_up.keys().map(|object| Damaged::contents(object, Remedy::PutBack)));
         Ok(())
     }
 
@@ -161,7 +190,6 @@ impl Elsewhere {
             block_on(replace_deposits(store, rank, record.map.ranks[usize::from(rank)].epoch))?;
         }
         for estate in self.estates.values() {
-            repair.put_back_from_backups(&estate.harm)?;
             block_on(estate.rebuild_estate())?;
             block_on(estate.give_up_in_snapshots())?;
         }

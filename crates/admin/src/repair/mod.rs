@@ -250,20 +250,22 @@ impl Repair {
 
     /// Keeps all damaged bytes aside, and mends what needs no rank to stop.
     pub fn put_back(&self, diagnosis: &mut Diagnosis) -> Result<()> {
-        for Damaged { object, .. } in &diagnosis.report.damaged {
-            self.aside.keep(self.pool_of(object), object)?;
+        let Diagnosis { report, harm, elsewhere, lost_contents, .. } = diagnosis;
+        self.keep_aside(&report.damaged)?;
+        self.aside.keep_report(report)?;
+        if elsewhere.put_back_tables(self, harm, lost_contents)? {
+            let is_new = |it: &&Damaged| report.damaged.iter().all(|known| known.object != it.object);
+            let uncovered = elsewhere.report.damaged.iter().filter(is_new).cloned().collect_vec();
+            self.keep_aside(&uncovered)?;
+            report.add_damaged(uncovered);
+            report.add_losses(elsewhere.report.clone());
+            self.aside.keep_report(report)?;
         }
-        self.aside.keep_report(&mut diagnosis.report)?;
-        diagnosis.elsewhere.mend(self)?;
-        self.put_back_from_backups(&diagnosis.harm)
+        elsewhere.mend(self)
     }
 
-    fn put_back_from_backups(&self, harm: &[Harm]) -> Result<()> {
-        for Harm { object, .. } in harm.iter().filter(|it| it.remedy == Remedy::PutBack) {
-            let copy = self.backups.get(object)?.with_context(|| format!("the backup has lost {object}"))?;
-            self.replace(object, copy)?;
-        }
-        Ok(())
+    fn keep_aside(&self, damaged: &[Damaged]) -> Result<()> {
+        damaged.iter().try_for_each(|Damaged { object, .. }| self.aside.keep(self.pool_of(object), object))
     }
 
     /// For an object that never changes.

@@ -28,7 +28,7 @@ use super::{
     unindexed::Unindexed,
 };
 use crate::{
-    backup::{Mender, in_parallel},
+    backup::{Mender, in_parallel, omissions},
     contents::{Flaws, Look, Lost},
 };
 
@@ -142,6 +142,9 @@ impl Search<'_> {
                 in_parallel("snapshots", ranks, |&rank| self.losses(rank, &suspects))?.into_iter().flatten();
             let left = existing(self.store)?;
             seen.retain(|object, _| !self.mender.is_some_and(|it| it.has_planned(object)));
+            // A snapshot has not lost what a restored backup never had.
+            let omitted = omissions::load(self.data)?;
+            let losses = losses.filter(|(it, _)| !it.block.is_some_and(|block| omitted.has(block.name.id)));
             for (flaw, id) in losses.filter(|(it, id)| left.contains(id) && is_new(&it.object, &it.lost)) {
                 seen.entry(flaw.object.clone()).or_default().extend(flaw.lost);
                 needed_by.entry(flaw.object).or_default().insert(id);

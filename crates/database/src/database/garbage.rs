@@ -99,8 +99,11 @@ impl<L: Ledger> Database<L> {
         }
         if now >= garbage.list_at {
             garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
-            let objects = self.objects.clone();
-            jobs.run(Job::light(async move { objects.list().await }), Finished::Listing);
+            let (objects, epoch) = (self.objects.clone(), self.last_id.epoch);
+            jobs.run(
+                Job::light(async move { crate::undoing::list_own(&objects, epoch).await }),
+                Finished::Listing,
+            );
         }
     }
 

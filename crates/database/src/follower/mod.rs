@@ -266,6 +266,7 @@ impl<L: Ledger> Follower<L> {
                 *claim = claim.next();
                 let (first_segment, has_served) = (*claim, self.reached.is_some());
                 let job = Job::light(async move {
+                    crate::undoing::ensure_not_undone(&objects, first_segment.epoch).await?;
                     let (manifest, fences, bookmark) = join3(
                         Manifest::claim(&objects, first_segment, has_served),
                         fences::seal_all(&objects, first_segment.epoch),

@@ -21,7 +21,8 @@ impl<'a> Draft<'a> {
             self.wanted_ranks().into_iter().filter_map(|rank| Some((rank, self.failure(rank)?))).collect();
         // A new rank takes no standby from a failed one, nor a rank without a follower another's.
         failed.sort_by_key(|(rank, _)| {
-            (Generation::begins_with(self.slot(*rank).epoch), self.followers(*rank).next().is_none())
+            let epoch = self.slot(*rank).epoch;
+            (epoch == Generation::start_before(epoch), self.followers(*rank).next().is_none())
         });
         for (rank, cause) in failed {
             match cause {

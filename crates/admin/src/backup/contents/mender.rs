@@ -41,6 +41,7 @@ pub struct Mender {
 /// A folder's number, and a hash.
 type PackCopy = (usize, u64);
 
+#[derive(Clone)]
 pub enum Mend {
     Block(Block),
     /// The ranges to take from each copy.
@@ -97,8 +98,8 @@ impl Mender {
         self.found.lock().contains_key(object)
     }
 
-    pub fn take_planned(&self) -> BTreeMap<String, Mend> {
-        std::mem::take(&mut self.found.lock())
+    pub fn planned(&self) -> BTreeMap<String, Mend> {
+        self.found.lock().clone()
     }
 
     pub fn carry_out(&self, data: &SharedStore, object: &str, mend: &Mend, epoch: u64) -> Result<()> {

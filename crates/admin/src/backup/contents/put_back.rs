@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
-use rankfs_blocks::{is_sound, stored_bytes};
+use rankfs_blocks::{is_another, is_sound, owner, stored_bytes};
 use rankfs_database::inspect::RankImage;
 use rankfs_namespace::rows::Table;
 use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
@@ -34,6 +34,8 @@ pub struct PutBack<'a> {
     pub left_out: &'a LeftOut,
     /// It must spare the reserve.
     pub data: &'a SharedStore,
+    /// The pool's present file system is to be kept, so none of its blocks may be overwritten.
+    pub keeps_others: bool,
     /// It is told before a block is written, or else this rank's pack of that name.
     pub before_writing: &'a (dyn Fn(Option<(&RankImage, &str)>) -> Result<()> + Sync),
 }
@@ -59,6 +61,14 @@ impl PutBack<'_> {
                 return Ok(None);
             }
             let Some(better) = mender.better_block(block, &present)? else { return Ok(Some(object)) };
+            if self.keeps_others && !present.is_empty() {
+                let whole = load(self.data, &object, u32::MAX.into())?;
+                ensure!(
+                    !owner(&better).is_some_and(|file| is_another(block, file, &whole)),
+                    "the backup and the present file system come from two restores that did not know of each other, and each \
+                     has its own {object}. Nothing was erased. Give --yes to lose the present one, or restore into a new cluster"
+                );
+            }
             (self.before_writing)(None)?;
             self.write(&object, better.clone())?;
             Ok((!is_sound(block, used, &better)).then_some(object))
@@ -95,7 +105,7 @@ impl PutBack<'_> {
             |it| doubtful.contains(it),
             |packs, damaged| Ok(!mender.plan_entries(packs, damaged)?.is_empty()),
         )?;
-        let mends = mender.take_planned().into_iter().collect_vec();
+        let mends = mender.planned().into_iter().collect_vec();
         mends.par_iter().try_for_each(|(pack, mend)| mender.carry_out(self.data, pack, mend, 0))?;
         Ok(lost.into_iter().collect())
     }
