@@ -1,6 +1,6 @@
 # C2681. A hidden group shows
 
-State: mended. It is the price of `-o hide_groups`
+State: mended, but for mounts with `-o hide_groups`
 
 **How it shows.** For a busy plain directory of root's, `statx` with `AT_STATX_DONT_SYNC` gives the group 65535 and no rights for it. A root without `CAP_CHOWN` can `chgrp` it to 65535, and cannot `chgrp` it to its own group unless it is a member. `bec01b4e` did neither.
 
@@ -17,4 +17,4 @@ State: mended. It is the price of `-o hide_groups`
 
 **Cost.** A stranger's step through a directory of root's takes two trips again, as on `bec01b4e`. A `stat` four levels down takes 10, against 6 with the option (`call_costs.py`). [501](501-where-the-pipelines-time-goes-now.md) counted 9.5 million for the pipeline with it, and 15.7 without.
 
-**Test.** `a_stat_from_memory_shows_the_true_group` fails on `968c2e3c`. The other cases in `groupless.py` now mount with the option.
+**Test.** `a_stat_from_memory_shows_the_true_group` fails on `968c2e3c`. The other cases in `groupless.py` now mount with the option. `with_hide_groups_a_stat_from_memory_shows_the_true_group` is expected to fail.

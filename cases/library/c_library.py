@@ -24,8 +24,13 @@ static int connect_without_ceph(std::string cluster, struct rankfs **fs) {
 """
 
 
-def run_program(cluster, source):
+def build_program(cluster, source):
     path, folder = cluster.folder / "program", cluster.binary.parent
     words = ["g++", "-pthread", "-xc++", "-", "-o", path, f"-L{folder}", "-lrankfs", f"-Wl,-rpath,{folder}"]
     subprocess.run(words, input="".join(f'#include "{it}"\n' for it in INCLUDES) + source, text=True, check=True)
+    return path
+
+
+def run_program(cluster, source):
+    path = build_program(cluster, source)
     return subprocess.run([path, cluster.folder / "cluster"], timeout=200, cwd=cluster.folder, check=False).returncode
