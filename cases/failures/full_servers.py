@@ -64,7 +64,7 @@ def a_holder_that_is_out_of_descriptors_keeps_its_rank(cluster, a, _):
         return [line.strip() for line in cluster.run("status").stdout.splitlines() if "and not the holder" in line]
 
     limit_servers(cluster, a)
-    for number in range(LIMIT):
+    for number in range(LIMIT + 64):
         in_background(lambda path: make(connect(cluster), path), f"/0/{number}"), time.sleep(0.03)
     seen = until(lambda: time.sleep(2) or moves(), 70)
     return not seen, f"the rank's moves: {seen}"

@@ -39,7 +39,7 @@ def a_limit_binds_a_task_of_an_array_by_its_own_number(cluster, a, _):
 def two_orders_to_add_a_rank_add_two(cluster, *_):
     """Their link is slow, so that each has read the status before the other's order arrives."""
     settled(cluster, standbys=2), small_packets()
-    with slow_link("64kbit", f"meta skgid {GROUP}"):
+    with slow_link("24kbit", f"meta skgid {GROUP}"):
         orders = [order(cluster, "rank", "add", group=GROUP) for _ in range(2)]
         until(lambda: None not in [it.poll() for it in orders], 90)
     succeeded, added = [it.poll() for it in orders].count(0), len(settled(cluster)["ranks"]) - 2
