@@ -4,11 +4,11 @@ import json
 import subprocess
 import sys
 
-from library.network import GROUP
+from library.network import connections_of
 from library.processes import stopped
 from library.rig import case, expected_to_fail, staged
-from library.slow_links import settled, slow_link, small_packets
-from library.waiting import until
+from library.slow_links import settled
+from library.waiting import soon, until
 
 MAKER = """
 import os, sys, time
@@ -20,8 +20,8 @@ print(made / (time.monotonic() - began))
 """
 
 
-def order(cluster, *words, **options):
-    return subprocess.Popen([*cluster.command, *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **options)
+def order(cluster, *words):
+    return subprocess.Popen([*cluster.command, *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 @case("C3414")
@@ -37,11 +37,11 @@ def a_limit_binds_a_task_of_an_array_by_its_own_number(cluster, a, _):
 @case("G3415")
 @expected_to_fail
 def two_orders_to_add_a_rank_add_two(cluster, *_):
-    """Their link is slow, so that each has read the status before the other's order arrives."""
-    settled(cluster, standbys=2), small_packets()
-    with slow_link("24kbit", f"meta skgid {GROUP}"):
-        orders = [order(cluster, "rank", "add", group=GROUP) for _ in range(2)]
-        until(lambda: None not in [it.poll() for it in orders], 90)
+    """The monitors are paused until both have called, so that each asks for the status before the other's order."""
+    with stopped([monitor["pid"] for monitor in settled(cluster, standbys=2)["monitors"]]):
+        orders = [order(cluster, "rank", "add") for _ in range(2)]
+        soon(lambda: all(map(connections_of, orders)), 5)
+    until(lambda: None not in [it.poll() for it in orders], 90)
     succeeded, added = [it.poll() for it in orders].count(0), len(settled(cluster)["ranks"]) - 2
     staged(succeeded, "neither order succeeded")
     return added >= succeeded, f"{succeeded} orders succeeded, and added {added} ranks"
