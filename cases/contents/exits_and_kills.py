@@ -14,31 +14,34 @@ import time
 
 from library.damage import without_standbys
 from library.processes import stopped
-from library.rig import case, on, sync
+from library.rig import case, on, staged, sync
 from library.rings import FullRing
-from library.servers import rank_1_stopped
 from library.space import OUTPUT, leave_room, small_pool
 from library.waiting import soon
 
 SIZE = 1000
 # Several times as long as the mount takes to let a killed caller go.
 WATCHED_FOR = 1.5
+COMMITTED_AFTER = 5
 STEP = """
 import ctypes, fcntl, os, signal, sys, threading, time
 def beside(call, *arguments):
     threading.Thread(target=call, args=arguments).start()
     time.sleep(0.3)
 out = os.open({path!r}, os.O_WRONLY | os.O_CREAT)
+began = time.monotonic()
 assert os.write(out, b'x' * {size}) == {size}
-os.write(2, b'written\\n'), os.read({wire}, 1)
+os.write(2, b'%f\\n' % began), os.read({wire}, 1)
 {end}
 """
 
 
 def far_folder(cluster, a):
+    """Returns the process that holds its rank."""
     (a / "far").mkdir()
     cluster.run("pin", "/far", 1).check_returncode()
     (a / "far/warm").write_text("warm"), sync(a / "far/warm")
+    return cluster.status()["ranks"][1]["pid"]
 
 
 @contextlib.contextmanager
@@ -56,17 +59,22 @@ def script(a, line, end, path="far/out", size=SIZE):
         start_new_session=True,
     )
     try:
-        assert shell.stderr.readline() == b"written\n"
-        yield shell, lambda: os.write(go, b"!")
+        written_at = float(shell.stderr.readline())
+
+        def go_on():
+            staged(time.monotonic() < written_at + COMMITTED_AFTER, "the output was committed by its timer")
+            os.write(go, b"!")
+
+        yield shell, go_on
     finally:
         shell.kill(), os.close(wire), os.close(go)
 
 
 def keeps_its_order(cluster, a, b, line, end):
-    far_folder(cluster, a)
+    holder = far_folder(cluster, a)
     (a / "done").touch(), sync(a / "done")
     with script(a, line, end) as (shell, go):
-        with rank_1_stopped(cluster):
+        with stopped([holder]):
             go()
             time.sleep(WATCHED_FOR)
             is_early = shell.poll() is not None or (b / "done").read_bytes() != b"" or (b / "new").exists()
@@ -93,8 +101,8 @@ def an_exec_waits_for_a_thread_that_is_in_close(cluster, a, b):
 
 
 def goes_at_once(cluster, a, end, wanted):
-    far_folder(cluster, a)
-    with script(a, "STEP", end) as (shell, go), rank_1_stopped(cluster):
+    holder = far_folder(cluster, a)
+    with script(a, "STEP", end) as (shell, go), stopped([holder]):
         go()
         soon(lambda: shell.poll() is not None, 30)
         return shell.poll() == wanted, f"with its rank down, the job's status is {shell.poll()}"
@@ -115,10 +123,9 @@ def a_job_that_is_killed_beside_a_thread_in_close_goes_at_once(cluster, a, b):
 @case("A3050")
 @on(without_standbys)
 def an_exit_does_not_wait_for_a_thread_that_only_looks(cluster, a, b):
-    far_folder(cluster, a)
+    holder = far_folder(cluster, a)
     end = "os.close(out), beside(os.stat, 'far/unknown/name'), os._exit(0)"
-    with script(a, "STEP", end, path="near") as (shell, go), rank_1_stopped(cluster):
-        time.sleep(2)
+    with script(a, "STEP", end, path="near") as (shell, go), stopped([holder]):
         go()
         soon(lambda: shell.poll() is not None, 30)
         return shell.poll() == 0, f"with that thread's rank down, the job's status is {shell.poll()}"
@@ -163,10 +170,10 @@ def a_sync_follows_a_killed_step(cluster, a, b):
 @case("A3051")
 @on(without_standbys)
 def other_jobs_and_removals_do_not_wait_for_a_killed_step(cluster, a, b):
-    far_folder(cluster, a)
+    holder = far_folder(cluster, a)
     for name in "removed", "emptied":
         (a / name).write_text("old"), sync(a / name)
-    with script(a, "STEP; rm removed && : > emptied", KILLS_ITSELF) as (shell, go), rank_1_stopped(cluster):
+    with script(a, "STEP; rm removed && : > emptied", KILLS_ITSELF) as (shell, go), stopped([holder]):
         go()
         soon(lambda: shell.poll() is not None, 30)
         kinds = [{}, {"process_group": 0}, {"start_new_session": True}]

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from library.commands import names
-from library.rig import case, expected_to_fail, sync
+from library.rig import case, sync
 from library.servers import again, own_clock
 
 DAY = 86_400
@@ -35,7 +35,6 @@ def a_purge_from_a_machine_whose_clock_is_ahead_is_refused(cluster, a, _):
 
 
 @case("A3314")
-@expected_to_fail
 def a_node_whose_clock_is_behind_dates_its_writes_and_reads_rightly(cluster, a, _):
     node = node_off_by(cluster, -90 * DAY)
     for name in ("written", "read"):
@@ -60,7 +59,6 @@ def servers_whose_clocks_are_behind_date_new_files_rightly(cluster, a, b):
 
 
 @case("C3315")
-@expected_to_fail
 def the_steps_of_a_job_are_dated_in_order_on_a_node_whose_clock_is_off(cluster, *_):
     """A rank dates the making of a file, and the node a write."""
     node, out_of_order = node_off_by(cluster, -0.5), 0

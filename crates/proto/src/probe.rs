@@ -235,6 +235,10 @@ pub enum Breach {
     ErrorOnce,
     /// A killed job's writes go on top of later ones.
     LateOnTop,
+    /// One process's death or error counts for all that share its descriptor.
+    OneSpeaksForAll,
+    /// An append whose caller has been killed still lands, after whatever its rerun has appended.
+    AppendsAfterARerun,
     /// An opening writes without raising its file's version first.
     UnorderedReruns,
     /// A rank keeps all the requests that a client sends.

@@ -51,7 +51,7 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{SeedableRng, rngs::StdRng};
-use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId};
+use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId, probe::Breach};
 
 use self::{
     backlog::Backlog,
@@ -273,7 +273,8 @@ impl Contents {
             let file = self.woken(ino);
             file.waiting.remove(&id);
             file.rider.take_if(|rider| rider.op == id && !rider.is_sent);
-            if let Some(serial) = running.unplaced_append() {
+            if let Some(serial) = running.unplaced_append().filter(|_| !Breach::AppendsAfterARerun.planted())
+            {
                 file.backlog.make_conditional(serial..=serial, file.seen());
             }
             if running.unplaced_append().is_some() || file.rider.as_ref().is_some_and(|rider| rider.op == id)

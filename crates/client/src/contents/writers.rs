@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::access::Job;
+use rankfs_proto::{access::Job, probe::Breach};
 
 use super::OpeningId;
 
@@ -58,7 +58,8 @@ impl Writer {
 
     /// Whether the piece is surely that process's, or for stores also its.
     pub fn is(self, opening: OpeningId, process: Process) -> bool {
-        self.stores() || (self.opening == opening && self.process == process)
+        self.stores()
+            || (self.opening == opening && (self.process == process || Breach::OneSpeaksForAll.planted()))
     }
 }
 

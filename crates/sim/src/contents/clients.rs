@@ -50,6 +50,10 @@ pub struct Clients {
     has_reserve: bool,
     /// When each client last heard of an eviction.
     last_evictions: BTreeMap<ClientId, Tick>,
+    /// The openings whose writes are stores through a mapping.
+    mappings: BTreeSet<usize>,
+    /// The calls whose answer reaches no program.
+    unheard: BTreeSet<usize>,
 }
 
 struct Client {
@@ -82,8 +86,19 @@ impl Clients {
 
     pub fn new(cluster: &mut Cluster, settings: Settings) -> Clients {
         cluster.notices = Some(Vec::new());
-        let (record, clients, openings, data_full_until, last_evictions) = Default::default();
-        Clients { record, settings, clients, openings, data_full_until, has_reserve: false, last_evictions }
+        let (record, clients, openings, data_full_until, last_evictions, mappings, unheard) =
+            Default::default();
+        Clients {
+            record,
+            settings,
+            clients,
+            openings,
+            data_full_until,
+            has_reserve: false,
+            last_evictions,
+            mappings,
+            unheard,
+        }
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
@@ -183,6 +198,29 @@ impl Clients {
         self.openings.len() - 1
     }
 
+    /// Another process gets the descriptor. In the record it has an opening of its own.
+    #[cfg(test)]
+    pub fn inherit(&mut self, opening: usize, process: Option<u32>) -> usize {
+        let (id, caller, handle) = self.openings[opening].clone();
+        self.record.openings.push(self.record.openings[opening].clone());
+        self.openings.push((id, Caller { process, ..caller }, handle));
+        self.openings.len() - 1
+    }
+
+    /// The same for the kernel, which writes a mapping's pages back through it.
+    #[cfg(test)]
+    pub fn map(&mut self, opening: usize) -> usize {
+        let kernels = self.inherit(opening, None);
+        self.mappings.insert(kernels);
+        kernels
+    }
+
+    #[cfg(test)]
+    pub fn submit_unheard(&mut self, cluster: &mut Cluster, opening: usize, action: Action) -> usize {
+        self.unheard.insert(self.record.calls.len());
+        self.submit(cluster, opening, action)
+    }
+
     /// That check has succeeded.
     pub fn confirm_open(&mut self, cluster: &mut Cluster, opening: usize) {
         let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
@@ -253,11 +291,14 @@ impl Clients {
     }
 
     fn op(&self, opening: usize, action: &Action) -> Op {
+        let is_mapping = self.mappings.contains(&opening);
         let (opening, caller, file) = self.openings[opening].clone();
         match *action {
             Action::Write { stamp, offset, length, appends } => {
                 let data = (0..length).map(|at| record::byte(stamp, offset.unwrap_or(0) + at)).collect();
-                if appends && self.record.commits_appends {
+                if let Some(offset) = offset.filter(|_| is_mapping) {
+                    return Op::WriteBack { opening, caller, offset, data };
+                } else if appends && self.record.commits_appends {
                     return Op::Append { opening, caller, data, is_begun: false };
                 }
                 Op::Write { opening, caller, offset: offset.filter(|_| !appends), data }
@@ -273,7 +314,7 @@ impl Clients {
             }
             Action::Stat(_) => unreachable!("the machine has no such operation"),
             Action::Flush => Op::Flush { opening },
-            Action::Exit => Op::FlushBy { opening, process: None, if_held: IfHeld::Exit },
+            Action::Exit => Op::FlushBy { opening, process: caller.process, if_held: IfHeld::Exit },
             Action::Fsync => Op::Fsync { opening, caller },
             Action::Commit => Op::Commit { file: file.ino },
             Action::Touch => {
@@ -389,7 +430,9 @@ impl Clients {
     }
 
     fn perform(&mut self, cluster: &mut Cluster, id: ClientId, output: Output) {
-        if let Output::Done { op, result: Err(errno) } = output {
+        if let Output::Done { op, result: Err(errno) } = output
+            && !self.unheard.contains(&(op as usize))
+        {
             self.tell(cluster, id, op as usize, errno);
         }
         let (node, tick) = (cluster.clients[id], self.record.tick());

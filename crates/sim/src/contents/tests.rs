@@ -21,6 +21,7 @@ mod clocks;
 mod full;
 mod logs;
 mod nameless;
+mod sharers;
 
 struct Script {
     cluster: Cluster,
