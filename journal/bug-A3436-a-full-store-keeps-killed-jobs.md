@@ -10,4 +10,4 @@ State: open
 
 **A mend to try.** None is known that loses nothing. The locks could go if the held bytes were first kept somewhere else, such as the store's reserve.
 
-**Test.** None of its own. The cases in `cases/store/full.py` and `full_mappings.py` rely on these waits.
+**Test.** `a_job_whose_exit_waits_for_room_can_be_killed` is expected to fail. The cases in `cases/store/full.py` and `full_mappings.py` rely on these waits.

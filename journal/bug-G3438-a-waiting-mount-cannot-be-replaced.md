@@ -10,4 +10,4 @@ State: open
 
 **A mend to try.** Save those too, so that the successor repeats them. None has been built.
 
-**Test.** None that is expected to fail. `a_refusal_beside_a_silent_rank_does_not_last` checks that a later try succeeds.
+**Test.** `a_mount_is_replaced_while_a_job_waits_for_a_silent_rank` is expected to fail. `a_refusal_beside_a_silent_rank_does_not_last` checks that a later try succeeds.
