@@ -21,6 +21,9 @@ def status_names_a_lost_older_segment_of_a_journal(cluster, a, _):
     def segments():
         return sorted(stored(cluster, "rank.0.journal.*"), key=lambda parts: parts[0].stat().st_mtime)
 
+    def codes():
+        return {warning["code"] for warning in (cluster.status() or {}).get("warnings", [])}
+
     def is_damaged():
         return cluster.run("check").returncode != 0
 
@@ -29,9 +32,12 @@ def status_names_a_lost_older_segment_of_a_journal(cluster, a, _):
         (a / str(number)).write_bytes(os.urandom(60_000))
     sync(a)
     staged(len(found := segments()) > 1, "the journal has only one segment")
+    before = codes()
     damage(found[0], "missing")
-    is_named = until(lambda: (status := cluster.status()) and status["warnings"], 15)
-    return bool(is_named) or not is_damaged(), f"status {'warns' if is_named else 'is healthy'}, beside a lost segment"
+    is_named = until(lambda: codes() - before, 15)
+    return bool(
+        is_named
+    ) or not is_damaged(), f"status {'warns' if is_named else 'says nothing new'}, beside a lost segment"
 
 
 @case("F3434")
