@@ -253,7 +253,7 @@ def a_running_program_stays_busy_on_a_rank_that_its_node_never_used(cluster, a, 
 def a_writer_that_the_start_did_not_know_of_is_refused_through_a_takeover(cluster, a, b):
     shutil.copyfile("/bin/cat", a / "cat")
     file = os.open(a / "cat", os.O_WRONLY)
-    (a / "cat").chmod(0o755), sync(a / "cat")
+    (b / "cat").chmod(0o755), sync(b / "cat")
     job = start(b / "cat")
     cluster.mounts[b].send_signal(signal.SIGSTOP)
     os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)

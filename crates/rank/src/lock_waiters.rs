@@ -78,6 +78,10 @@ impl LockWaiters {
         }
     }
 
+    pub fn has(&self, file: Ino, waiter: Waiter) -> bool {
+        self.queues.get(&file).is_some_and(|queue| queue.iter().any(|place| place.waiter == waiter))
+    }
+
     pub fn may_lack_waiters(&self, file: Ino, now: Instant) -> bool {
         self.rebuilt.get(&file).is_some_and(|&whole_at| now < whole_at)
     }

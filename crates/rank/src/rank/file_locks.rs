@@ -132,7 +132,11 @@ impl Rank {
         };
         if let Query::QueueForLock { waited, .. } = task.query {
             let waiter = Waiter { session: task.session, lock };
-            self.lock_waiters.join(file, waiter, waited, now);
+            // While this query was held up, its waiter may have been called and served. It must not get its old place back.
+            let was_held_up = task.met_lock_at.replace(now).is_some();
+            if !was_held_up || self.lock_waiters.has(file, waiter) {
+                self.lock_waiters.join(file, waiter, waited, now);
+            }
             if in_the_way.is_none() {
                 self.await_whole_queue(file)?;
                 self.call_waiters(file, &lock);

@@ -112,3 +112,22 @@ pub fn newcomer_beside_a_handover() {
 fn a_newcomer_does_not_pass_the_queue_at_a_handover() {
     newcomer_beside_a_handover();
 }
+
+/// Its renewal is still held up at the rank when it is called, and served.
+#[test]
+fn a_waiter_that_has_been_served_does_not_get_its_old_place_back() {
+    let mut scene = Scene::new(1, 0);
+    let (file, lock) = (new_file(&mut scene), whole(LockMode::Exclusive));
+    [A, B].into_iter().for_each(|client| _ = scene.by(client).open(file));
+    let later = scene.begin_read(B, Read::QueueForLock { file, lock, waited: seconds(1) });
+    scene.run_for(millis(9));
+    let longest = scene.begin_read(A, Read::QueueForLock { file, lock, waited: seconds(2) });
+    scene.answer(later).unwrap();
+    assert_eq!(take(&mut scene, A, file, lock), Outcome::Done);
+    assert!(!scene.is_answered(longest), "its renewal was not held up for long enough");
+    scene.answer(longest).unwrap();
+    assert_eq!(take(&mut scene, A, file, whole(LockMode::Unlock)), Outcome::Done);
+    let again = scene.begin(A, Change::Lock { file, lock });
+    scene.stays_blocked(again, millis(20));
+    assert_eq!(take(&mut scene, B, file, lock), Outcome::Done);
+}
