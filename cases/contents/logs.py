@@ -147,7 +147,7 @@ def a_full_store_refuses_a_logs_line_or_keeps_it(cluster: Cluster, a: Path, b: P
     for line in heading:
         os.write(log, line)
     leave_room(cluster)
-    written = errno_of(lambda: accepted.append(os.write(log, b"l" * OUTPUT)))
+    written = errno_of(accepted.extend, (os.write(log, b"l" * (OUTPUT // 16)) for _ in range(16)))
     closed = errno_of(os.close, log)
     with paused(cluster, a):
         make_room(cluster)

@@ -46,7 +46,10 @@ def healthy_nodes_show_no_old_page_after_a_holder_and_a_monitor_fall_silent(clus
         (b / str(number)).write_bytes(b"old " * 65536), sync(b / str(number))
         time.sleep(4)
         status, mappings = cluster.status(), [mapped(node / str(number)) for node in nodes]
-        silent, writer = [status["ranks"][0]["pid"], status["monitors"][number]["pid"]], os.open(b / str(number), os.O_WRONLY)
+        silent, writer = (
+            [status["ranks"][0]["pid"], status["monitors"][number]["pid"]],
+            os.open(b / str(number), os.O_WRONLY),
+        )
         time.sleep(1)
         for pid in silent:
             os.kill(pid, signal.SIGSTOP)

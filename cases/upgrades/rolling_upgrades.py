@@ -250,7 +250,9 @@ def an_upgrade_ends_the_leases_on_logs_and_keeps_their_lines(cluster, a, b):
 
     # A process that is started with the log open would wait for the paused mount.
     script = f'read -r go && "{PREVIOUS}" "$@" down && "{cluster.binary}" "$@" up'
-    upgrade = subprocess.Popen(["sh", "-c", script, "sh", *cluster.command[1:]], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+    upgrade = subprocess.Popen(
+        ["sh", "-c", script, "sh", *cluster.command[1:]], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL
+    )
     log, replaced = os.open(a / "log", flags), cluster.mounts[a]
     written += add_lines(log)
     replaced.send_signal(signal.SIGSTOP)
