@@ -1,6 +1,6 @@
 # B2701. A killed job's write to a mapped page lands after its lock has gone
 
-State: open
+State: mended
 
 **Found by** the outside check, once in its record ([576](576-a-record-of-the-last-code.md#a-killed-write-lands-after-its-lock-has-gone)). `bec01b4e` has it too.
 
@@ -9,6 +9,9 @@ A loop of such writes that is killed at random showed it in 7 and 10 of 30 tries
 
 **Cause,** by reading, and staged. The kernel copies such a write into its page before it sends the request. If the job is killed before the mount has read that, the kernel takes the request back, and the mount never hears of it. The bytes stay in the mapped page. They differ from its original, so its next write-back commits them as if they had been stored.
 
-**A mend to try.** Before a killed job's locks go, sweep the pages of each file that it had open with `O_RDWR` and that is mapped on its node. That commits the bytes or drops them. But an exit closes its descriptors in any order, so the mount must know those files when the lock's is closed first. And a sweep waits for other jobs' dirty pages, which must not keep the killed job. It was found too late for that.
+**Mend.** The kernel looks for capabilities just before it copies a write, so the mount notes that thread until its request is answered (`kernel-cache/src/pages/unconfirmed.rs`). After a part that ends with a page, it notes the next MiB too.
+When a dying process closes such a file, or any file that is locked, the pages of its unanswered writes are swept. That commits the bytes or drops them. The sweep runs by itself, so it does not keep the killed job, and the job's locks wait for it (`mount/src/live/mappings/killed_writes.rs`).
 
-**Test.** `a_killed_write_to_a_mapped_page_does_not_land_after_its_lock_has_gone` is expected to fail, and did in 20 runs of 20.
+**Test.** `a_killed_write_to_a_mapped_page_does_not_land_after_its_lock_has_gone`, which failed in 20 runs of 20.
+
+**What is left.** If such a write covers several mapped pages of which only some are dirty, only its part in those lands.

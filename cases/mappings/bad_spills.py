@@ -3,73 +3,13 @@
 import mmap
 import multiprocessing
 import os
-import subprocess
 import time
-from pathlib import Path
 
 from library.files import save
-from library.limits import write_ones
-from library.mounts import mount_by
+from library.limits import SPILLS, map_and_spill, mount_with_a_disk, write_ones
 from library.processes import end, start, within
 from library.rig import MIB, become, case, create, staged
 from library.waiting import soon
-
-# The mount keeps 320 MiB of copies in memory.
-SPILLS = 350 * MIB
-
-# While the file FAULT has "stall", each transfer of the spill waits. While it has "drop", the disk takes writes and loses them, which only a sync tells.
-FAULTY_DISK = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <unistd.h>
-#define REAL(name) ((ssize_t (*)())dlsym(RTLD_NEXT, name))
-static int has(int file, const char *fault) {
-    char link[32], path[256] = {0}, now[8] = {0};
-    sprintf(link, "/proc/self/fd/%d", file);
-    return readlink(getenv("FAULT"), now, 7) > 0 && !strcmp(now, fault) && readlink(link, path, 255) > 0 && strstr(path, "/spill/");
-}
-static int has_lost;
-ssize_t pread64(int file, void *bytes, size_t count, off_t at) {
-    while (has(file, "stall")) usleep(10000);
-    return REAL("pread64")(file, bytes, count, at);
-}
-ssize_t pwrite64(int file, const void *bytes, size_t count, off_t at) {
-    while (has(file, "stall")) usleep(10000);
-    if (!has(file, "drop")) return REAL("pwrite64")(file, bytes, count, at);
-    has_lost = 1;
-    return REAL("pwrite64")(file, "", 1, at + count - 1) == 1 ? count : -1;
-}
-int fdatasync(int file) {
-    return has_lost ? (has_lost = 0, errno = EIO, -1) : REAL("fdatasync")(file);
-}
-"""
-
-
-def mount_with_a_disk(cluster, size="1g"):
-    """Returns the mount, and the link that names the disk's fault."""
-    (spill := cluster.folder / "spill").mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", spill], check=True)
-    cluster.undo.append(["umount", "-l", spill])
-    library, fault = cluster.folder / "faulty.so", cluster.folder / "fault"
-    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
-    subprocess.run(build, input=FAULTY_DISK, text=True, check=True)
-    return mount_by(cluster, "c", ["env", f"LD_PRELOAD={library}", f"FAULT={fault}", f"TMPDIR={spill}"]), fault
-
-
-def spill_of(cluster, node):
-    files = Path(f"/proc/{cluster.mounts[node].pid}/fd").iterdir()
-    return next(it for it in files if "/spill/" in os.path.realpath(it))
-
-
-def map_and_spill(cluster, node, file):
-    mapping = mmap.mmap(file, 0)
-    mapping[:: mmap.PAGESIZE]
-    staged(soon(lambda: spill_of(cluster, node).stat().st_size >= 8 * MIB), "nothing was spilled")
-    return mapping
 
 
 @case("A3104")

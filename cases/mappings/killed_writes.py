@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from library.rig import case, create, expected_to_fail, staged
+from library.rig import case, create, staged
 from library.waiting import soon
 
 PLACE = slice(100, 103)
@@ -19,7 +19,6 @@ def is_traced(pid):
 
 
 @case("B2701")
-@expected_to_fail
 def a_killed_write_to_a_mapped_page_does_not_land_after_its_lock_has_gone(cluster, a, b):
     """The mount is slow to read its requests, so the kernel takes this one back."""
     (a / "table").write_bytes(b"old " * 1024)

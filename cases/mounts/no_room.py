@@ -19,15 +19,14 @@ from library.waiting import soon
 @case("G3107")
 def followers_of_logs_hold_up_no_other_job_while_no_thread_can_start(cluster, _, b):
     """Each notice that raises a log's size waits for the page that its follower is having filled."""
-    node, rounds = mount_with_a_limit(cluster, "c"), multiprocessing.RawArray("q", 16)
+    node, rounds = mount_with_a_limit(cluster, "c"), multiprocessing.RawArray("q", 4)
 
     def append(path):
-        log = os.open(path, os.O_WRONLY | os.O_APPEND)
         while True:
-            os.write(log, b"x" * 3000), time.sleep(0.002)
+            log = os.open(path, os.O_WRONLY | os.O_APPEND)
+            os.write(log, b"x" * 3000), os.close(log), time.sleep(0.002)
 
-    def follow(number):
-        log = os.open(node / f"log{number}", os.O_RDONLY)
+    def follow(number, log):
         while True:
             os.pread(log, 1 << 20, os.fstat(log).st_size - 9000), time.sleep(0.001)
             rounds[number] += 1
@@ -36,9 +35,9 @@ def followers_of_logs_hold_up_no_other_job_while_no_thread_can_start(cluster, _,
     with room_for_tasks(cluster):
         # Idle threads end.
         time.sleep(11)
-        jobs = [start(follow, number) for number in range(len(rounds))]
+        jobs = [start(follow, number, os.open(node / f"log{number}", os.O_RDONLY)) for number in range(len(rounds))]
         jobs += [start(append, b / f"log{number}") for number in range(len(rounds))]
-        time.sleep(5)
+        time.sleep(8)
         saved, before = within(60, save, node / "other"), rounds[:]
         go_on = soon(lambda: all(now > then for now, then in zip(rounds, before, strict=True)))
     end(*jobs)

@@ -29,7 +29,7 @@ const COMPARED_BYTES: usize = 4096;
 pub struct Transfer {
     descriptor: u64,
     writes: bool,
-    /// Their addresses, in order.
+    /// Their addresses, in order. A call that copies from another file, such as `sendfile`, has none.
     pub buffers: Vec<Range<u64>>,
     /// None for the descriptor's own position.
     offset: Option<u64>,
@@ -81,7 +81,9 @@ impl Transfer {
                         return Ok(call.has_at(pid, 0, &data)? || call.length() > MAX_TRANSFER_BYTES.into());
                     }
                     let skip = offset.checked_sub(call.offset.unwrap_or(position));
-                    skip.map_or(Ok(false), |skip| call.has_at(pid, skip, &data))
+                    skip.map_or(Ok(false), |skip| {
+                        Ok(call.buffers.is_empty() || call.has_at(pid, skip, &data)?)
+                    })
                 };
                 let matching = calls.into_iter().map(|call| Ok(may_be_it(&call)?.then_some(call)));
                 calls = matching.filter_map(Known::transpose).collect::<Known<_>>()?;
@@ -260,6 +262,15 @@ fn parse_call(pid: u32, call: SystemCall) -> Known<Transfer> {
     use libc::*;
     let [descriptor, at, count, offset, _, flags] = call.arguments;
     let is_any = |numbers: &[c_long]| call.is_any(numbers);
+    let copy_to = |descriptor, offset| {
+        Ok(Transfer { descriptor, writes: true, buffers: Vec::new(), offset, flags: None })
+    };
+    if is_any(&[SYS_sendfile]) {
+        return copy_to(descriptor, None);
+    } else if is_any(&[SYS_splice, SYS_copy_file_range]) {
+        let [_, _, descriptor, offset_at, ..] = call.arguments;
+        return copy_to(descriptor, if offset_at == 0 { None } else { words_at(pid, offset_at, 1)?.pop() });
+    }
     let buffers = if is_any(&[SYS_read, SYS_write, SYS_pread64, SYS_pwrite64]) {
         vec![addresses(at, count)?]
     } else if is_any(&[SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2]) {

@@ -57,8 +57,8 @@ pub use self::{
         sealed::{Role, SealedNode, Tree},
     },
     pages::{
-        DROPS_WAIT_FOR_WRITE_BACKS, FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement,
-        SpillFile,
+        DROPS_WAIT_FOR_WRITE_BACKS, FMODE_EXEC, MAY_LOSE_A_RINGS_POSITION, Opening, PATIENCE_UNDER_A_LOCK,
+        PageCache, Pages, Placement, SpillFile,
         programs::{PrivilegedProgram, Privileges},
     },
 };

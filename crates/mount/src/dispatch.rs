@@ -298,15 +298,15 @@ impl rankfs_fuse::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
-    fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, flags: OpenFlags,
             owner: Option<LockOwner>, reply: ReplyData) {
         if is_past(id) { return self.0.serve(req, reply, |call| call.past_read(file, offset, length)) }
         if id == CANARY { return reply.data(&canary::CONTENTS) }
         // Only a read that goes round the cache names its owner.
         let (fills_cache, is_the_helpers) = (owner.is_none(), file == NO_OPENING);
         let file = if is_the_helpers && fills_cache { self.0.streams.opening_of(id).unwrap_or(file) } else { file };
-        let runtime = self.0.runtime_for(length);
-        self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, (fills_cache, is_the_helpers)));
+        let (runtime, is_direct) = (self.0.runtime_for(length), flags.0 & libc::O_DIRECT != 0);
+        self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, (fills_cache, is_the_helpers), is_direct));
     }
 
     fn write(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,

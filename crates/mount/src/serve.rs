@@ -36,8 +36,8 @@ use crate::{
     handles::Handles,
     kernel_cache::{Kernel, PageCache, Pages, names::loans::Loans},
     live::{
-        BoundEntries, Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles,
-        Rehearsals, Streams, WriteBackTurns,
+        BoundEntries, Closings, DirectoryLocks, KilledWrites, ListingShares, LockWaits, LostStores,
+        OpenDirectory, OpenFiles, Rehearsals, Streams, WriteBackTurns,
         leavers::{Writers, is_a_step},
         locks::jobs::Jobs,
     },
@@ -101,6 +101,8 @@ pub struct Shared {
     pub bound_entries: BoundEntries,
     pub closings: Closings,
     pub write_back_turns: WriteBackTurns,
+    pub lost_stores: LostStores,
+    pub killed_writes: KilledWrites,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
@@ -177,6 +179,8 @@ impl Shared {
             bound_entries: BoundEntries::default(),
             closings: Closings::default(),
             write_back_turns: WriteBackTurns::default(),
+            lost_stores: LostStores::default(),
+            killed_writes: KilledWrites::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
             sealed: Sealed::new(traits.kernel_decides, traits.guards_access),
@@ -202,6 +206,7 @@ impl Shared {
         #[rustfmt::skip]
         let Shared {
             client, files, kernel, page_cache, open_files, lock_waits, jobs, turns, bound_entries, mount_points, past, loans,
+            lost_stores,
             // These are passed below, by way of the whole mount.
             sealed: _, open_directories: _, listing_shares: _, directory_locks: _, shortcomings: _,
             // It is among the open requests.
@@ -209,7 +214,7 @@ impl Shared {
             // The successor has its own from its start.
             kernel_checks_acls: _, hides_groups: _, is_root_squashed: _, atimes: _, intake: _, on_unmount: _, runtime: _, bulk: _,
             // These are empty at rest, or only save time.
-            waiting: _, closings: _, write_back_turns: _, rehearsals: _, recent_groups: _, kills: _, streams: _, writers: _,
+            waiting: _, closings: _, write_back_turns: _, killed_writes: _, rehearsals: _, recent_groups: _, kills: _, streams: _, writers: _,
         } = &**self;
         kernel.pass(parts, client);
         self.pass_sealed(parts);
@@ -220,6 +225,7 @@ impl Shared {
         self.pass_directory_locks(parts);
         lock_waits.pass(parts);
         jobs.pass(parts);
+        lost_stores.pass(parts);
         bound_entries.pass(parts);
         parts.table("turns", &turns.0);
         parts.pass(

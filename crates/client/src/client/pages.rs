@@ -60,8 +60,11 @@ impl Client {
     }
 
     /// Returns once no other node has a page that one of this client's changes of a file, or of any, has passed so far.
-    pub async fn outwait_passed_pages(&self, file: Option<Ino>) {
-        let passed = || self.0.driver.read(|shell, _| shell.machine.passed_recalls(file));
+    pub async fn outwait_passed_pages(&self, file: Option<Handle>) {
+        while self.0.driver.read(|shell, _| shell.machine.may_lack_passed_recalls(file)) {
+            tokio::time::sleep(LOOK_AT_PASSED_PAGES_EVERY).await;
+        }
+        let passed = || self.0.driver.read(|shell, _| shell.machine.passed_recalls(file.map(|it| it.ino)));
         let awaited = passed();
         while !awaited.is_empty() && passed().iter().any(|recall| awaited.contains(recall)) {
             tokio::time::sleep(LOOK_AT_PASSED_PAGES_EVERY).await;

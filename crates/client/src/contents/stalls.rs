@@ -46,6 +46,10 @@ impl Contents {
         Errno::Io.into()
     }
 
+    pub fn has_failed(&self, id: OpeningId) -> bool {
+        self.openings.get(&id).is_some_and(|opening| opening.failed.is_some())
+    }
+
     /// For a write-back that has failed before its bytes were buffered. They may have been stored through this opening.
     pub fn lose_stores(&mut self, id: OpeningId) {
         let Some(opening) = self.openings.get(&id).filter(|it| it.failed.is_none()) else { return };

@@ -74,6 +74,11 @@ impl File {
         self.inode.handle
     }
 
+    /// Whether it has lost writes, so that it takes no more.
+    pub fn has_failed(&self) -> bool {
+        self.client().contents(|contents| contents.has_failed(self.opening))
+    }
+
     /// Whether it has lost writes, so that its reads fail.
     pub fn is_unreadable(&self) -> bool {
         self.client().contents(|contents| contents.is_unreadable(self.opening))
@@ -296,7 +301,7 @@ impl File {
 
     /// For a writer's `close`. See [`Client::outwait_passed_pages`].
     pub async fn outwait_passed_pages(&self) {
-        self.client().outwait_passed_pages(Some(self.handle().ino)).await;
+        self.client().outwait_passed_pages(Some(self.handle())).await;
     }
 
     /// Waits for held writes, on behalf of all who count on them.

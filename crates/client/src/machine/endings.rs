@@ -39,6 +39,7 @@ impl ClientMachine {
         let Some(mut session) = self.sessions.remove(&rank) else { return };
         self.lenders.retain(|lender| *lender != rank);
         self.env.pages.doubt(rank);
+        self.env.pages.forget_earlier_connections(rank);
         self.env.programs.end_session(session.id);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();

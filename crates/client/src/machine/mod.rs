@@ -610,6 +610,7 @@ impl ClientMachine {
 
     /// Reads that waited only for the lease are not sent, which spares a new holder their share of its arrears.
     fn on_welcome(&mut self, rank: RankId) {
+        self.env.pages.forget_earlier_connections(rank);
         let (session, _) = self.session(rank);
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
         session.silence.confirm(session.link.dialed_at);

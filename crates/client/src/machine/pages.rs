@@ -77,6 +77,10 @@ pub(super) struct PageLeases {
     unbroken: BTreeSet<Ino>,
     /// Other clients' recalls that this one's changes have passed.
     pub passed: BTreeSet<(Ino, RankId, RecallNo)>,
+    /// Those of an earlier connection. Before its welcome, a rank names again all that are still unanswered.
+    passed_earlier: BTreeSet<(Ino, RankId, RecallNo)>,
+    /// The ranks that have yet to welcome this process, and to tell it what its predecessor's changes have passed.
+    pub unheard: BTreeSet<RankId>,
     /// Each with the rank that waits.
     size_recalls: BTreeMap<Ino, RankId>,
     storing: BTreeSet<Ino>,
@@ -120,12 +124,18 @@ impl PageLeases {
         }
     }
 
+    /// For a rank that has welcomed this client, or whose session has ended.
+    pub fn forget_earlier_connections(&mut self, rank: RankId) {
+        self.passed_earlier.retain(|&(_, recaller, _)| recaller != rank);
+        self.unheard.remove(&rank);
+    }
+
     /// Returns the files that this rank has leased.
     pub fn doubt(&mut self, rank: RankId) -> Vec<Ino> {
         // A recall's number means nothing on another connection.
         let put_off = self.asked_for.values_mut().flat_map(|meanwhile| &mut meanwhile.recalls);
         put_off.filter(|(recaller, _)| *recaller == rank).for_each(|(_, ranges)| *ranges = None);
-        self.passed.retain(|&(_, recaller, _)| recaller != rank);
+        self.passed_earlier.extend(self.passed.extract_if(.., |&(_, recaller, _)| recaller == rank));
         let mut files = Vec::new();
         for (&file, (_, state)) in self.leases.iter_mut().filter(|(_, (lessor, _))| *lessor == rank) {
             if self.ranges.remove(&file).is_some() {
@@ -200,7 +210,14 @@ impl ClientMachine {
     /// There are none while the size is recalled. Those pages may then be waiting for a truncation, and that for the sync's lock.
     pub fn passed_recalls(&self, file: Option<Ino>) -> Vec<(Ino, RankId, RecallNo)> {
         let counts = |passed: Ino| file.is_none_or(|file| file == passed) && !self.is_size_recalled(passed);
-        self.env.pages.passed.iter().copied().filter(|it| counts(it.0) && !self.has_stopped()).collect()
+        let passed = self.env.pages.passed.union(&self.env.pages.passed_earlier);
+        passed.copied().filter(|it| counts(it.0) && !self.has_stopped()).collect()
+    }
+
+    /// Whether that list may lack some that this client's predecessor has passed.
+    pub fn may_lack_passed_recalls(&self, file: Option<Handle>) -> bool {
+        let mut unheard = self.env.pages.unheard.iter();
+        unheard.any(|&rank| file.is_none_or(|file| self.routes.rank_of(file) == rank)) && !self.has_stopped()
     }
 
     pub fn is_size_recalled(&self, file: Ino) -> bool {
@@ -450,8 +467,11 @@ impl PageLeases {
             size_recalls: _,
             news: _,
             unbroken: _,
-            passed: _,
             owed: _,
+            // The successor hears these from the ranks.
+            passed: _,
+            passed_earlier: _,
+            unheard: _,
         } = self;
         SavedLeases { leases: leases.clone(), own_versions: own_versions.clone(), storing: storing.clone() }
     }

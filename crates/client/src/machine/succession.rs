@@ -163,6 +163,7 @@ impl ClientMachine {
             (session.id, session.token, session.host, session.silence) = (id, token, host, silence);
             (session.new, session.has_said_hello, session.welcomed_in) = (new, has_said_hello, welcomed_in);
             session.window = Window::starting_at(next_request);
+            env.pages.unheard.extend(has_said_hello.then_some(id.rank));
             self.sessions.insert(id.rank, session);
         }
         self.env.wake_by(now);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{
-    errand::{Briefing, Class, Errand, Outcome, frame, unframe},
+    errand::{Briefing, Class, Done, Errand, Outcome, frame, unframe},
     queue::Serial,
     routes::Routes,
     watchdog,
@@ -74,6 +74,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         // The mount starts another helper, which may find more room.
         return Ok(());
     }
+    // No errand has this number.
+    workers.answer(0, Outcome::Done(Done::Nothing));
     while let Some((serial, errand)) = receive::<(Serial, Errand)>(&mut socket, &mut received)? {
         let worker = workers.threads.lock().take(errand.class());
         if worker.is_none_or(|worker| worker.send((serial, errand)).is_err()) {

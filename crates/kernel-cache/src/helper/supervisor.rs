@@ -37,6 +37,7 @@ use super::{
 use crate::{callers, chores::Chore};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const PATIENCE_WITH_A_START: Duration = Duration::from_secs(2);
 const REPEAT_AFTER: Duration = Duration::from_millis(10);
 /// While one helper after another cannot be started, or dies before its first answer.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -104,6 +105,7 @@ impl Inbox {
             dying: Vec::new(),
         };
         supervisor.start_helper()?;
+        supervisor.helper.iter_mut().try_for_each(Process::await_first_word)?;
         thread::Builder::new().name("helper".into()).spawn(move || supervisor.run())?;
         Ok(inbox)
     }
@@ -283,6 +285,18 @@ impl Supervisor {
 }
 
 impl Process {
+    /// It speaks once it has its threads. The wait has an end, since its libraries may be on the mount, which nobody serves yet.
+    fn await_first_word(&mut self) -> io::Result<()> {
+        self.send()?;
+        _ = poll(
+            &mut [PollFd::new(&self.socket, PollFlags::IN)],
+            PATIENCE_WITH_A_START.try_into().ok().as_ref(),
+        );
+        self.receive().map_err(|error| {
+            io::Error::other(format!("it has ended at once, as it does with no room for threads: {error}"))
+        })
+    }
+
     /// Somebody may have stopped it.
     fn resume(&self) {
         _ = kill_process(Pid::from_child(&self.child), Signal::CONT);

@@ -62,10 +62,15 @@ impl Kernel {
                 _ => break self.drop_all_pages(id).await?,
             }
         }
-        self.until_write_backs_have_arrived(id).await;
-        let (begun, _) = progress();
-        self.until_pages(id, |state| state.writes.write_backs.have_ended_up_to(begun).then_some(())).await;
+        self.outwait_write_backs(id).await;
         Ok(())
+    }
+
+    /// Returns once those that the kernel has begun have been answered.
+    pub(super) async fn outwait_write_backs(&self, id: INodeNo) {
+        self.until_write_backs_have_arrived(id).await;
+        let (begun, _) = self.inodes.with(id, |known| known.pages.writes.write_backs.progress());
+        self.until_pages(id, |state| state.writes.write_backs.have_ended_up_to(begun).then_some(())).await;
     }
 
     /// Before Linux 6.16 a page is clean, and can be dropped, while its write-back is still on its way to the mount.

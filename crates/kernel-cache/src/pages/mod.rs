@@ -36,11 +36,12 @@ mod recalls;
 mod size;
 mod sweeps;
 pub mod truncations;
+mod unconfirmed;
 mod writes;
 
 use std::{
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -105,7 +106,10 @@ pub(super) struct State {
     /// Those that can read, and so map.
     #[serde(skip)]
     readers: u32,
-    /// Those of them that write through the cache.
+    /// Those of them that go round the cache.
+    #[serde(skip)]
+    direct_readers: u32,
+    /// Those that write through the cache.
     #[serde(skip)]
     cached_writers: u32,
     /// The openings that can write and lack `O_APPEND`.
@@ -282,6 +286,7 @@ impl Pages {
         if access.read && is_direct {
             let following = self.cache.runtime.spawn(self.clone().follow_size());
             guards.push(self.guard(move |_| following.abort()));
+            guards.push(self.count(|state| &mut state.direct_readers));
         }
         Opening { is_direct, guards }
     }
@@ -294,7 +299,14 @@ impl Pages {
     /// changing would lose its pages at once.
     fn goes_round_cache(&self, flags: i32) -> bool {
         let access = Access::from_flags(flags);
-        if !access.read || flags & libc::O_APPEND != 0 || (access.write && self.cache.refuses_stores()) {
+        if flags & libc::O_APPEND != 0 || (access.read && access.write && self.cache.refuses_stores()) {
+            return true;
+        }
+        // By that flag the kernel goes round its cache all the same, and keeps the call's position right.
+        if flags & libc::O_DIRECT != 0 && *MAY_LOSE_A_RINGS_POSITION {
+            return false;
+        }
+        if !access.read {
             return true;
         }
         // Before Linux 6.6 a direct opening cannot have a shared mapping. Since then, each `mmap` of one drops the file's pages.
@@ -386,6 +398,10 @@ impl Pages {
     }
 }
 
+/// Whether an asynchronous call with `O_DIRECT` may leave its position where it was, if its opening goes round the cache. Linux 6.1 and
+/// 6.12 do, and 7.3 does not.
+pub static MAY_LOSE_A_RINGS_POSITION: LazyLock<bool> = LazyLock::new(|| !crate::release::is_at_least([7, 3]));
+
 /// Linux sets this among the flags when `execve` opens a program.
 pub const FMODE_EXEC: i32 = 0x20;
 
@@ -401,6 +417,7 @@ impl State {
             serial: next_serial(),
             openings: 0,
             readers: 0,
+            direct_readers: 0,
             cached_writers: 0,
             placing_writers: 0,
             may_have_pages: false,
@@ -435,9 +452,10 @@ impl Opening {
     }
 
     /// Says whose it is, before its first request. Each user has a share of the room for originals.
-    pub fn note_user(&self, user: u32) {
+    pub fn note_opener(&self, user: u32, process: Option<u32>) {
         if let Some(Guard { pages, .. }) = self.guards.first() {
             pages.kernel().originals.table.lock().note_user(pages.id, user);
+            pages.with(|state| state.writes.note_opener(process));
         }
     }
 }

@@ -25,6 +25,7 @@ impl Kernel {
 
     /// Whether the thread has looked, for the change that it now asks for.
     pub fn use_look_for_capabilities(&self, id: INodeNo, pid: u32) -> bool {
+        self.note_look_used(id, pid);
         self.inodes.with(id, |known| known.truncations.take(pid))
     }
 }

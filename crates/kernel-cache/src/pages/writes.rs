@@ -28,12 +28,14 @@ use super::{
     Guard, Kernel, Pages, Result, State,
     flushes::WriteBacks,
     originals::Trickle,
-    sweeps::{overlap, page_bytes, whole_pages},
+    sweeps::{ALL, overlap, page_bytes, whole_pages},
+    unconfirmed::Unconfirmed,
 };
 
 /// Far longer than a commit takes that recalls nothing.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(20);
 const LOOKS_AT_A_WRITE_BACK: u32 = 4;
+const OPENERS_KEPT: usize = 16;
 /// For a thread to run and unlock the page that it has been sent.
 const PATIENCE_WITH_A_READER: Duration = Duration::from_millis(50);
 
@@ -58,10 +60,15 @@ pub(super) struct Writes {
     /// When the file was last changed here, unless it has been flushed since.
     #[serde(skip_serializing_if = "is_default", with = "ages")]
     pub unflushed_at: Option<Instant>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub unconfirmed: Unconfirmed,
     #[serde(skip)]
     pub write_backs: WriteBacks,
     #[serde(skip)]
     pub trickle: Trickle,
+    /// The latest processes that have opened the file to store to it.
+    #[serde(skip)]
+    openers: Vec<u32>,
     #[serde(skip)]
     slow_write_backs: u32,
     #[serde(skip)]
@@ -91,6 +98,7 @@ impl Pages {
         let range = offset..offset + bytes.len() as u64;
         let _in_cache = is_cached.then(|| self.begin_cached_write(&range));
         if is_cached {
+            self.with(|state| state.writes.unconfirmed.note(thread, range.clone()));
             self.kernel().helper.prepare_once().await;
             self.await_room().await;
             if !self.is_append_guarded() {
@@ -108,6 +116,7 @@ impl Pages {
                 // The kernel may keep the refused bytes in its pages, and the caller's next read must not find them.
                 if is_cached {
                     self.sweep(range).await;
+                    self.with(|state| state.writes.unconfirmed.forget(thread));
                 }
                 return Err(errno);
             }
@@ -147,6 +156,9 @@ impl Pages {
                 }
                 self.extend_under_lock(range.end).await;
             }
+        }
+        if is_cached {
+            self.with(|state| state.writes.unconfirmed.note_answer(thread, offset + bytes.len() as u64));
         }
         unanswered.defuse();
         Ok(())
@@ -267,8 +279,11 @@ impl Pages {
                 }
             }
         };
+        // Then the stores may be those of a killed job whose mappings somebody has kept alive, and the change its rerun's.
+        let openers = self.with(|state| state.writes.openers.clone());
+        let have_all_gone = !openers.is_empty() && !openers.into_iter().any(crate::callers::exists);
         tokio::select! {
-            () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs) => {}
+            () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs), if !have_all_gone => {}
             () = has_stores_in_a_truncation => {}
             () = after(RECALL_PATIENCE / 2, |it| it.writes.write_backs.are_awaited().into()) => {}
         }
@@ -285,11 +300,28 @@ impl Pages {
 
 impl Kernel {
     pub fn note_look_before_a_write(&self, id: INodeNo, thread: u32) {
-        self.inodes.with(id, |known| known.pages.writes.filled_since_look = Some((thread, None)));
+        self.inodes.with(id, |known| {
+            let State { writes, cached_writers, .. } = &mut known.pages;
+            writes.filled_since_look = Some((thread, None));
+            if *cached_writers > 0 {
+                writes.unconfirmed.note(thread, ALL);
+            }
+        });
+    }
+
+    /// The thread's request has come, whatever it was for.
+    pub(super) fn note_look_used(&self, id: INodeNo, thread: u32) {
+        self.inodes.with(id, |known| known.pages.writes.unconfirmed.forget(thread));
     }
 }
 
 impl Writes {
+    pub fn note_opener(&mut self, process: Option<u32>) {
+        self.openers.retain(|&other| Some(other) != process);
+        self.openers.drain(..self.openers.len().saturating_sub(OPENERS_KEPT));
+        self.openers.extend(process);
+    }
+
     pub fn is_in_cache(&self) -> bool {
         self.is_in_cache
     }

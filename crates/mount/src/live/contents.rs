@@ -10,7 +10,7 @@ use rankfs_proto::{Errno, Handle, Name, ops::NewNode};
 use serde::{Deserialize, Serialize};
 
 use super::locks::handover::SavedLocking;
-use super::{locks::handover::Locking, writes::Writes};
+use super::{locks::handover::Locking, ring_retries::RingRetries, writes::Writes};
 use crate::{
     callers::{self, SystemCall},
     kernel_cache::{FMODE_EXEC, Found, Opening, PrivilegedProgram},
@@ -70,6 +70,7 @@ pub struct OpenFile {
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
     pub(super) is_sealed: bool,
     pub(super) locking: Locking,
+    pub(super) ring_retries: RingRetries,
 }
 
 impl OpenFile {
@@ -91,6 +92,7 @@ impl OpenFile {
             program: None,
             is_sealed: false,
             locking: Locking::new(call, access),
+            ring_retries: RingRetries::default(),
         }
     }
 
@@ -169,6 +171,7 @@ impl OpenFile {
             ref locking,
             access: _,
             syncs: _,
+            ring_retries: _,
         } = self;
         let failure = writes.try_lock().expect("it is at rest").failure();
         let (file, is_direct, program, locking) =
@@ -205,6 +208,7 @@ impl OpenFile {
             program,
             is_sealed,
             locking: Locking::resume(locking),
+            ring_retries: RingRetries::default(),
         }
     }
 }
@@ -294,6 +298,7 @@ impl Call {
         offset: u64,
         length: u32,
         (fills_cache, is_the_helpers): (bool, bool),
+        is_direct: bool,
     ) -> Result<Option<Bytes>> {
         let open = self.mount.open_files.get(file)?;
         self.note_read(&open).await;
@@ -308,7 +313,15 @@ impl Call {
                 .await
         } else {
             self.copy_directory_locks().await?;
-            let bytes = self.read_file(open.id, &open.file, offset, length).await?;
+            let reading = self.read_file(open.id, &open.file, offset, length);
+            let bytes = if is_direct && open.may_lose_a_rings_position() {
+                let Some(bytes) = self.read_unless_a_retry(&open, (offset, length), reading).await? else {
+                    return Ok(None);
+                };
+                bytes
+            } else {
+                reading.await?
+            };
             if !bytes.is_empty() {
                 self.pages(open.id).show_bytes_before(self.pid, offset + bytes.len() as u64).await;
             }
@@ -343,7 +356,15 @@ impl Call {
             Source::Program(how) => {
                 self.name_process();
                 self.follow_leavers(self.suspects(Some(open.file.handle().ino))).await?;
-                match self.write_by_program((file, &open), offset, how, data).await {
+                // An append's retry is given its place anew.
+                let written = if how.is_direct && !how.appends && open.may_lose_a_rings_position() {
+                    let mut call = self.clone();
+                    let writing = call.write_by_program((file, &open), offset, how, data.clone());
+                    Box::pin(self.write_unless_a_retry(&open, (offset, &data), writing)).await
+                } else {
+                    self.write_by_program((file, &open), offset, how, data).await
+                };
+                match written {
                     Err(Errno::Again) if self.repeats_after_eintr(how).await => return Ok(None),
                     Err(errno) if errno != Errno::Again && self.is_listening().await => {
                         open.file.tell(self.caller.process, errno);
@@ -435,6 +456,7 @@ impl Call {
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
         self.pages(open.id).note_close(self.pid);
+        self.sweep_killed_writes(&open);
         // If the caller is killed, its unlock and its flush must have begun, whatever the appends wait for.
         let flushing = async {
             let mut settling = pin!(self.settle_appends(&open));
@@ -453,6 +475,13 @@ impl Call {
         );
         if open.access.write {
             open.file.outwait_passed_pages().await;
+        }
+        // Any other closer is a child that has only inherited the descriptor.
+        if flushed.is_ok()
+            && self.mount.kernel.may_have_pages(open.id)
+            && let Some(opener) = open.locking.mapper.as_ref().filter(|opener| opener.is(&self.process()))
+        {
+            self.mount.writers.note_mapper(opener, open.file.handle(), file);
         }
         self.mount.streams.end(open.id, file).await;
         settled.and(flushed).and(unlocked)

@@ -4,6 +4,9 @@
 //! go at once, and its script need not even wait for that: `timeout 1 sh -c 'step; ...'` ends as soon as the shell has. So each
 //! step first looks for such *leavers* among the processes that have uncommitted bytes, and commits their files.
 //!
+//! Nor does an exit always wait for what was stored through a mapping whose descriptor has been closed: not before Linux 6.16, and not
+//! while somebody is reading its memory in `/proc`. So whoever closes such a file counts as its writer until its release.
+//!
 //! Strangers share a mount, and a leaver's rank may be down. So only the steps of [its own script](Script) wait.
 
 use std::{sync::Arc, time::Instant};
@@ -39,6 +42,8 @@ struct Written {
     file: Handle,
     opening: FileHandle,
     at: Instant,
+    /// The kernel may have stores of its, which no commit has seen.
+    may_be_mapped: bool,
 }
 
 /// A writer's ancestors, as they were when it wrote. They may have gone by the time that this matters.
@@ -73,6 +78,15 @@ pub fn is_a_step(request: &Request) -> bool {
 impl Writers {
     /// After the write is in its file's backlog, and before it is answered. A process that the mount cannot see is never let go.
     pub fn note_write(&self, process: &Process, file: Handle, opening: FileHandle) {
+        self.note(process, file, opening, false);
+    }
+
+    /// For the `close` of an opening that can have a mapping which writes.
+    pub fn note_mapper(&self, process: &Process, file: Handle, opening: FileHandle) {
+        self.note(process, file, opening, true);
+    }
+
+    fn note(&self, process: &Process, file: Handle, opening: FileHandle, may_be_mapped: bool) {
         let (Some(id), at) = (process.id(), Instant::now()) else { return };
         let mut writers = self.0.lock();
         let writer = writers.entry(id).or_insert_with(|| {
@@ -81,12 +95,12 @@ impl Writers {
             Writer { script, files: FxHashMap::default(), has_left: false, last_at: at }
         });
         writer.last_at = at;
-        writer.files.insert(file.ino, Written { file, opening, at });
+        writer.files.insert(file.ino, Written { file, opening, at, may_be_mapped });
     }
 
     /// All that was written to the file before `began` is committed, or lost.
     pub fn note_committed(&self, file: Ino, began: Instant) {
-        self.forget(file, |_, written| written.at < began);
+        self.forget(file, |_, written| written.at < began && !written.may_be_mapped);
     }
 
     /// The process has had the error that holds its bytes, and answers for them to its script.
@@ -100,8 +114,11 @@ impl Writers {
 
     pub fn note_release(&self, file: Ino, opening: FileHandle) {
         for writer in self.0.lock().values_mut() {
-            writer.has_left |= writer.files.get(&file).is_some_and(|it| it.opening == opening);
+            writer.has_left |=
+                writer.files.get(&file).is_some_and(|it| it.opening == opening && !it.may_be_mapped);
         }
+        // Its mappings have ended, and have been written back.
+        self.forget(file, |_, written| written.opening == opening && written.may_be_mapped);
     }
 
     fn forget(&self, file: Ino, is_meant: impl Fn(u32, &Written) -> bool) {
@@ -150,9 +167,12 @@ impl Call {
 
     async fn follow(&self, suspect: Suspect) -> Result<()> {
         let (writers, began) = (&self.mount.writers, Instant::now());
-        let files_of = |writer: &Writer| writer.files.values().map(|it| it.file).collect::<Vec<_>>();
+        let files_of =
+            |writer: &Writer| writer.files.values().map(|it| (it.file, it.may_be_mapped)).collect::<Vec<_>>();
         let mut files = writers.0.lock().get(&suspect.id).map(files_of).unwrap_or_default();
-        for file in files.extract_if(.., |file| !self.mount.files.has_uncommitted_writes(file.ino)) {
+        let is_committed =
+            |it: &mut (Handle, bool)| !it.1 && !self.mount.files.has_uncommitted_writes(it.0.ino);
+        for (file, _) in files.extract_if(.., is_committed) {
             writers.note_committed(file.ino, began);
         }
         if files.is_empty()
@@ -161,7 +181,17 @@ impl Call {
         {
             return Ok(());
         }
-        join_all(files.into_iter().map(|file| self.commit_unless_removed(file))).await.into_iter().collect()
+        let commit = async |(file, may_be_mapped): (Handle, bool)| {
+            if may_be_mapped {
+                self.mount.kernel.write_back(self.mount.kernel.id(file.ino)).await?;
+            }
+            self.commit_unless_removed(file).await?;
+            if may_be_mapped && !callers::exists(suspect.id) {
+                writers.forget(file.ino, |id, written| id == suspect.id && written.at < began);
+            }
+            Ok(())
+        };
+        join_all(files.into_iter().map(commit)).await.into_iter().collect()
     }
 
     async fn commit_unless_removed(&self, file: Handle) -> Result<()> {

@@ -77,8 +77,8 @@ impl OpenFiles {
     }
 
     fn group(&self, open: &Arc<OpenFile>) {
-        if open.may_store() {
-            open.pages.note_user(open.locking.opener_uid);
+        if let Some(opener) = &open.locking.mapper {
+            open.pages.note_opener(open.locking.opener_uid, opener.id());
         }
         let mut by_group = self.by_group.write();
         by_group.extend(first_groups(open).map(|group| (key(group, open), open.clone())));

@@ -434,6 +434,20 @@ impl Coherence {
         passed.into_iter().for_each(|recall| self.tell(cx, author, ToClient::Passed(file, recall)));
     }
 
+    /// Before a welcome. The session may have lost its connection, or its process, since its changes passed these.
+    pub fn tell_of_passed_pages(&self, cx: &mut Context, author: SessionNo) {
+        for (&file, leases) in self.pages.owed.iter().filter_map(|file| self.pages.files.get_key_value(file))
+        {
+            let open =
+                leases.recalled.iter().filter_map(|no| leases.asked.get(no)).flat_map(|asked| &asked.open);
+            for recall in
+                open.filter(|recall| recall.passed_by.as_ref().is_some_and(|it| it.contains(&author)))
+            {
+                self.tell(cx, author, ToClient::Passed(file, recall.no));
+            }
+        }
+    }
+
     /// The rank stops counting any of the node's pages, so those must all go.
     fn lapse(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         self.tell(cx, no, ToClient::RecallPages(file));

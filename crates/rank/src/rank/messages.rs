@@ -338,6 +338,7 @@ impl Rank {
     }
 
     pub(super) fn welcome(&mut self, no: SessionNo, conn: Conn, settled: Instant) {
+        self.coherence.tell_of_passed_pages(&mut self.cx, no);
         if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
             self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);

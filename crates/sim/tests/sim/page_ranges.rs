@@ -77,7 +77,9 @@ impl Node {
         } else if self.taking.is_none() {
             self.answer_recalls(scene);
         }
-        let has_passed = !self.machine(scene).passed_recalls(Some(ino)).is_empty();
+        let machine = self.machine(scene);
+        let has_passed =
+            machine.may_lack_passed_recalls(Some(self.file)) || !machine.passed_recalls(Some(ino)).is_empty();
         self.syncing.take_if(|_| !has_passed)
     }
 
@@ -202,6 +204,46 @@ fn race(seed: u64, has_faults: bool) {
     }
     let kept = nodes.each_ref().map(|node| node.pages[PAGES - 1]);
     promise!(has_faults || kept == untouched, "a page that nobody changed was dropped");
+    scene.end();
+}
+
+#[test]
+fn a_sync_waits_for_a_passed_page_through_a_new_connection() {
+    sync_beside_a_passed_page(|scene| crate::page_leases::break_connections(scene, C));
+}
+
+#[test]
+fn a_sync_waits_for_a_passed_page_through_a_new_process() {
+    sync_beside_a_passed_page(|scene| scene.replace_process(C));
+}
+
+fn sync_beside_a_passed_page(interrupt_its_author: fn(&mut Scene)) {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let file = scene.by(B).make(dir, "f", Kind::File);
+    let set = SetAttr { size: Some(PAGES as u64 * PAGE_BYTES), ..SetAttr::default() };
+    scene.by(B).change(Change::SetAttr { node: file, set });
+    let [mut slow, mut author] = [A, C].map(|client| Node::new(client, file));
+    slow.open(&mut scene);
+    author.write_back(&mut scene, 0);
+    scene.run_for(millis(50));
+    let (node, ino) = (scene.clients[A], file.ino);
+    let recall = slow.machine(&mut scene).recalled_ranges(ino).expect("it is for one page")[0].no;
+    scene.world.with(node, |it: &mut ClientMachine, _, out| it.let_changes_pass(ino, recall, out));
+    scene.run_for(millis(50));
+    assert!(author.serve(&mut scene).is_none() && author.syncing.is_some(), "the change has not passed");
+
+    interrupt_its_author(&mut scene);
+    for _ in 0..500 {
+        scene.run_for(millis(1));
+        assert!(
+            author.serve(&mut scene).is_none(),
+            "the sync has returned while another node has the old page"
+        );
+    }
+    slow.serve(&mut scene);
+    scene.run_for(millis(50));
+    assert!(author.serve(&mut scene).is_some());
     scene.end();
 }
 

@@ -167,6 +167,10 @@ impl Closings {
         }
     }
 
+    pub(in crate::live) fn is_empty(&self) -> bool {
+        self.all().is_empty()
+    }
+
     fn all(&self) -> Vec<Arc<Tenures>> {
         self.0.lock().iter().filter_map(Weak::upgrade).collect()
     }
@@ -217,6 +221,7 @@ impl Job for Leaving {
         // The kernel tells of an opening's end in nobody's name.
         let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
+        mount.killed_writes.outwait(&holders).await;
         // Stores through a mapping are in the kernel alone.
         let (open, mut written_back) = (&self.locks.open, Ok(()));
         if let Stores::Possible(seen) = mount.stores_of_job(open, &holders).await {
@@ -238,7 +243,12 @@ impl Job for Leaving {
                     Ok(())
                 }
             }));
-        committed.await.into_iter().collect::<Result<()>>().and(written_back)
+        committed
+            .await
+            .into_iter()
+            .collect::<Result<()>>()
+            .and(written_back)
+            .and(mount.lost_stores.check(tenures, &holders))
     }
 
     fn process(&self) -> Option<u32> {
@@ -500,7 +510,11 @@ impl Shared {
             return found;
         }
         if let Some(mut mapped) = self.inodes_mapped_by(holders).await {
-            if !*DROPS_WAIT_FOR_WRITE_BACKS {
+            // Whoever is reading an exiting process's memory in `/proc` keeps its mappings, which no longer show, beyond its end.
+            let has_ended = |holder: &Process| {
+                holder.id().is_some_and(|id| !callers::exists(id) || callers::has_no_code(id) != Ok(false))
+            };
+            if !*DROPS_WAIT_FOR_WRITE_BACKS || holders.iter().any(has_ended) {
                 mapped.extend(self.may_have_unmapped(holders, &files).await);
             }
             files.retain(|open| open.is_among(&mapped));

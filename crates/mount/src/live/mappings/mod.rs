@@ -1,5 +1,7 @@
 //! Filling the kernel's pages, and taking them back.
 
+pub(super) mod killed_writes;
+pub(super) mod lost_stores;
 mod old_stores;
 pub(super) mod turns;
 
@@ -31,6 +33,9 @@ const MAX_SEPARATE_PARTS: usize = 64;
 const SHORTEST_TRUE_GAP: usize = 4;
 /// Then the parts go separately after all, which is slow, but which no other writer can hold up.
 const MAX_JOININGS: usize = 32;
+/// So many go separately if the bytes between them cannot be read. More would soon need a compaction, which reads those too. The
+/// write-back would stall behind that, and its job could not even be killed. They are reported as lost instead.
+const MAX_PARTS_BESIDE_DAMAGE: usize = 256;
 
 impl Call {
     pub(super) async fn read_pages(&self, open: &OpenFile, offset: u64, length: u32) -> Result<Bytes> {
@@ -60,15 +65,25 @@ impl Call {
     }
 
     /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
+    ///
+    /// It never fails. Nobody need hear of that, and the kernel would leave out the flush of the next close, whosever that is. So the
+    /// stores land, or are [held](super::held_stores), or are [reported as lost](lost_stores) to all who may have made them.
     pub(super) async fn write_back(
         &self,
         (handle, open): (FileHandle, &Arc<OpenFile>),
         offset: u64,
         pages: Bytes,
     ) -> Result<()> {
-        let commit =
-            |stored| self.clone().commit_stores((handle, open.clone()), offset, pages.clone(), stored);
-        self.pages(open.id).write_back(offset, &pages, commit).await
+        // The kernel picks any of the file's mappers, and one that has failed would refuse the others' stores.
+        let is_sound = |it: &Arc<OpenFile>| !it.file.has_failed();
+        let mappers = || self.mount.open_files.all_in(Group::Mappers(open.id.0));
+        let sound = if is_sound(open) { None } else { mappers().into_iter().find(is_sound) };
+        let through = (handle, sound.unwrap_or_else(|| open.clone()));
+        let commit = |stored| self.clone().commit_stores(through, offset, pages.clone(), stored);
+        if let Err(errno) = self.pages(open.id).write_back(offset, &pages, commit).await {
+            self.mount.report_lost_stores((handle, open), errno);
+        }
+        Ok(())
     }
 
     async fn commit_stores(
@@ -81,11 +96,12 @@ impl Call {
         let late = self.seen_by_late_stores(&open);
         let turn = self.mount.kernel.turn_to_write(open.id).await;
         if stored.is_empty() {
-            // Storing what was there already is still a write, and `make` goes by its time.
+            // Storing what was there already is still a write, and `make` goes by its time. Failing to set that loses no byte.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
-            self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
+            _ = self.mount.files.setattr(&self.caller, open.file.handle(), now).await;
         }
-        let room = self.pages(open.id).limit_of_stores().await?.saturating_sub(offset) as usize;
+        let limit = if stored.is_empty() { 0 } else { self.pages(open.id).limit_of_stores().await? };
+        let room = limit.saturating_sub(offset) as usize;
         stored.iter_mut().for_each(|part| part.end = part.end.min(room));
         stored.retain(|part| !part.is_empty());
         if stored.len() <= late.map_or(MAX_SEPARATE_PARTS, |_| 0)
@@ -98,15 +114,14 @@ impl Call {
         }
         drop(turn);
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
-        if open.file.flush().await.is_err() {
+        let is_synchronous = self.mount.client.is_synchronous();
+        let committed = if is_synchronous { open.file.save_by(None).await } else { open.file.flush().await };
+        if committed.is_err() {
             for mapper in self.mount.open_files.all_in(Group::Mappers(open.id.0)) {
                 let opener = mapper.locking.mapper.clone().expect("it can have a mapping that writes");
                 self.mount.jobs.note_held_stores(open.file.handle().ino, handle, opener);
             }
             return self.leave_or_await_held_stores(open.clone()).await;
-        }
-        if self.mount.client.is_synchronous() {
-            open.file.save_by(None).await?;
         }
         Ok(())
     }
@@ -124,7 +139,7 @@ impl Call {
         are_late.then(|| open.file.seen())?
     }
 
-    /// False if other clients keep changing the bytes between the parts.
+    /// False if the bytes between the parts cannot be read, or other clients keep changing them.
     async fn write_joined(
         &self,
         file: &File,
@@ -140,10 +155,14 @@ impl Call {
         let changed: Vec<_> =
             changed.map(|part| offset + part.start as u64..offset + part.end as u64).collect();
         for _ in 0..MAX_JOININGS {
-            let basis = self.mount.client.core(&Caller::root(), file.handle()).await?;
-            let bytes = match joined(file, start, pages, parts).await {
+            let read = async {
+                let basis = self.mount.client.core(&Caller::root(), file.handle()).await?;
+                Ok((basis, joined(file, start, pages, parts).await?))
+            };
+            let (basis, bytes) = match read.await {
                 // Held bytes make it unknown what lies between them.
                 Err(Errno::NoSpace) => break,
+                Err(_) if parts.len() <= MAX_PARTS_BESIDE_DAMAGE => break,
                 read => read?,
             };
             let written = match late {
