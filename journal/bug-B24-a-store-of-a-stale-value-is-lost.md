@@ -54,3 +54,5 @@ But so it did with no fault in 8 of 8 rounds of the race `stores`, whose nodes s
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
 
 **Recalls of ranges** ([477](477-a-recall-names-ranges.md)) end the loss between live nodes, within one page too. The proof above missed that a sync can wait where a write-back cannot. The cases in `cases/mappings/recalls.py` show it. What is left is a node that is writing a page back while its whole file is recalled, or while the other's store is followed by no sync or `close`, and a node that is silent for 45 s or through a takeover ([484](484-storers-stay-as-they-are.md)).
+
+**Through a takeover** a storer now has a whole second to come back, after a handover too, where it had between none and 0.53 s ([651](651-a-successors-second.md)). One that stays silent for longer is still passed.

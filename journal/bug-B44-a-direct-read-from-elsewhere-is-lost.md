@@ -56,3 +56,5 @@ A later request would be no such marker, since another thread may read it. The f
 
 **Recalls of ranges** ([477](477-a-recall-names-ranges.md)) spare every page that has not changed, and its case passes as `a_direct_read_into_a_mapping_outlives_anothers_change`. No page is dropped for the bound any more, even if the helper cannot open the file.
 What is left is a change of the very page, where ext4 loses the read too, and the recalls of a whole file that 477 lists. The kernel itself drops all pages for a smaller size, so `a_direct_read_into_a_mapping_outlives_a_cut_beyond_it` is expected to fail.
+
+**For moves, on paper only.** A move changes no byte, so a node could keep its pages and lease them again at the new rank. But that rank would pass them until then, and would not know who can store. It would have to be told in the transaction which files have leases and storers, and wait for those nodes as a successor waits for hellos ([651](651-a-successors-second.md)). Waiting a second for every file that arrives would spare that message, but would cost each write after a rename across ranks, and pass a silent storer that is now waited for. Neither was built.

@@ -74,8 +74,8 @@ impl LogClaims {
         let written = plan
             .local
             .writes
-            .iter()
-            .filter_map(|(key, _)| if let &Key::Inode(file) = key { Some(file) } else { None });
+            .keys()
+            .filter_map(|key| if let &Key::Inode(file) = key { Some(file) } else { None });
         written.chain(home).try_for_each(|file| self.await_lines(cx, file, author))
     }
 }
