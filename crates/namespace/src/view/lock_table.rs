@@ -15,6 +15,7 @@ use rankfs_proto::{
 
 use super::{Node, View};
 use crate::{
+    budget::WorkLimits,
     rows::{self, HeldLock, Key, LockTable},
     stop::{Obstacle, Step, Stop, require},
 };
@@ -172,9 +173,22 @@ impl<'v, 'a> FileLocks<'v, 'a> {
             .try_for_each(|held| self.drop_if_ended(held))
     }
 
+    /// Locks that have been given back leave tombstones. To step over all of those could use up the budget of a change that has
+    /// nothing to do with them, so it stops a step short of that, and goes on from there the next time.
     fn next_to_sweep(&mut self, limit: usize) -> Step<Vec<HeldLock>> {
+        if self.was_empty {
+            return Ok(Vec::new());
+        }
         let from = std::mem::take(&mut self.table.sweep_from);
-        let next = self.scan(if from.is_empty() { &[BY_OWNER] } else { &from }, &[BY_RANGE], limit)?;
+        let [from, to] = self.keys_at([if from.is_empty() { &[BY_OWNER] } else { &from }, &[BY_RANGE]]);
+        let WorkLimits { task, step, .. } = *self.view.budget.limits();
+        let found = self.view.scan_for_one_within(&from, &to, limit, task - step)?;
+        if let Some(Key::Lock(_, place)) =
+            found.resume.filter(|_| found.rows.is_empty()).and_then(|key| Key::decode(&key))
+        {
+            self.table.sweep_from = place;
+        }
+        let next = found.rows.iter().map(|(_, value)| decode(value)).collect::<Step<Vec<_>>>()?;
         if let Some(last) = next.get(limit - 1) {
             self.table.sweep_from = after(&by_owner(last.client, &last.lock));
         }
@@ -208,10 +222,17 @@ impl<'v, 'a> FileLocks<'v, 'a> {
         if self.was_empty {
             return Ok(Vec::new());
         }
-        let [from, to] = [from, to].map(|place| Key::Lock(self.file, Name::new(place)).encode());
-        let found = self.view.scan_fully(&from, &to, limit)?.rows;
-        found.iter().map(|(_, value)| rows::decode(value).ok_or(Errno::Io.into())).collect()
+        let [from, to] = self.keys_at([from, to]);
+        self.view.scan_fully(&from, &to, limit)?.rows.iter().map(|(_, value)| decode(value)).collect()
     }
+
+    fn keys_at(&self, places: [&[u8]; 2]) -> [rankfs_database::Key; 2] {
+        places.map(|place| Key::Lock(self.file, Name::new(place)).encode())
+    }
+}
+
+fn decode(row: &[u8]) -> Step<HeldLock> {
+    rows::decode(row).ok_or(Errno::Io.into())
 }
 
 /// Finds the locks of one family and mode that overlap a range.

@@ -303,10 +303,23 @@ impl<'a> View<'a> {
 
     /// Like `scan`, but it goes on past cold blocks and tombstones. It finds a row if there is one.
     pub fn scan_fully(&mut self, from: &[u8], to: &[u8], limit: usize) -> Step<Scanned> {
+        self.scan_for_one_within(from, to, limit, usize::MAX)
+    }
+
+    /// The same, but it gives up on finding any once the task has done this much `work`.
+    pub fn scan_for_one_within(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+        work: usize,
+    ) -> Step<Scanned> {
         let mut all = self.scan(from, to, limit)?;
-        while let Some(from) =
-            all.resume.take_if(|_| all.rows.is_empty() || (all.rows.len() < limit && self.has_room()))
-        {
+        let goes_on = |view: &Self, found| match found {
+            0 => view.budget.spent_in_task() < work,
+            _ => found < limit && view.has_room(),
+        };
+        while let Some(from) = all.resume.take_if(|_| goes_on(self, all.rows.len())) {
             let more = self.scan(&from, to, limit - all.rows.len())?;
             all.rows.extend(more.rows);
             all.resume = more.resume;
