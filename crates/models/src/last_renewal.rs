@@ -103,7 +103,7 @@ impl LastRenewal {
             let between = state.frames[frames - 1] - state.frames[last.frames - 1];
             let between = if self.has(Flaw::IgnoresTheTimeBetweenFrames) { 0 } else { between };
             state.journal_sight =
-                JournalSight { frames, seen_at, sent_before: seen_at.min(last.seen_at + between) };
+                JournalSight { frames, seen_at, sent_before: seen_at.min(last.sent_before + between) };
         }
     }
 

@@ -6,7 +6,7 @@
 //! change. If the sealed journal and the sealed fences show nothing newer, every lease began before then.
 //!
 //! If an OSD dies with the holder, the last frames can be read only seconds later. But each says when it was sent, on the
-//! holder's clock. So it was sent no longer after the follower saw an earlier frame than the two are apart.
+//! holder's clock. So it was sent no longer after an earlier frame, which the follower has dated, than the two are apart.
 //!
 //! A read that was stale only makes the seal find something newer. `models/src/last_renewal.rs` checks all this.
 
@@ -52,7 +52,7 @@ impl Quiet {
         }
         let by_stamps = self.journal.and_then(|last| {
             let ((earlier_epoch, earlier), (epoch, sent)) = last.stamp.zip(stamp)?;
-            (earlier_epoch == epoch).then(|| last.seen_at + outwait(sent - earlier))
+            (earlier_epoch == epoch).then(|| last.sent_before + outwait(sent - earlier))
         });
         let sent_before = by_stamps.map_or(now, |at| at.min(now));
         self.journal = Some(LastFrame { volume, stamp, seen_at: now, sent_before });
