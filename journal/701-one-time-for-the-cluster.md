@@ -22,7 +22,7 @@ The check that stands for a model is a test of every case: which of four clocks 
 One small message beside each beacon and each answered renewal, in the same write. A virtual machine whose monotonic clock stands still in a pause dates files early by that pause, until its next renewal.
 
 ## Changed tests
-I2's case set only the servers' clocks to 2100, and expected files of that year. It now sets the monitors' too. C200's two cases no longer get a wrong time into a file, so they pass whatever the rule that they were written for does. That rule's unit tests remain.
+I2's case set only the servers' clocks to 2100, and expected files of that year. Setting the monitors' too made it weaker, as its second reader showed, so it reads the year in the servers' own log. C200's two cases no longer get a wrong time into a file, so they pass whatever the rule that they were written for does. That rule's unit tests remain.
 
 ## Not done
 `status` does not yet name a clock that is far off, and a commit is still dated by its last write.

@@ -6,7 +6,7 @@ import time
 
 from library.commands import names
 from library.rig import case, sync
-from library.servers import again, own_clock
+from library.servers import again, daemon, kill, own_clock
 
 DAY = 86_400
 
@@ -56,6 +56,35 @@ def servers_whose_clocks_are_behind_date_new_files_rightly(cluster, a, b):
     (a / "new").touch()
     age = time.time() - (b / "new").stat().st_ctime
     return abs(age) < 60, f"a new file is {age / DAY:.1f} days old"
+
+
+def restart_with_a_wrong_machine(cluster, node, seconds):
+    """That one runs a monitor and every server, and another monitor stays down."""
+    status, wrong = cluster.status(), clock_off_by(cluster, seconds)
+    servers, (first, second, _) = status["ranks"] + status["standbys"], status["monitors"]
+    kill([it["pid"] for it in status["monitors"] + servers]), time.sleep(1)
+    daemon(cluster, "mon", "--name", first["name"], before=wrong), daemon(cluster, "mon", "--name", second["name"])
+    for it in servers:
+        daemon(cluster, "server", "--name", it["server"], "--listen", it["address"], before=wrong)
+    sync(node), (node / "after").touch(), time.sleep(2)
+    return wrong
+
+
+@case("A3314")
+def a_machine_that_is_behind_dates_nothing_early_while_a_monitor_is_down(cluster, a, b):
+    restart_with_a_wrong_machine(cluster, a, -40 * DAY)
+    (a / "new").touch()
+    age = time.time() - (b / "new").stat().st_ctime
+    return abs(age) < 60, f"a new file is {age / DAY:.1f} days old"
+
+
+@case("A3313")
+def a_machine_that_is_ahead_purges_nothing_while_a_monitor_is_down(cluster, a, _):
+    (a / "fresh").write_text("just made"), sync(a / "fresh")
+    wrong = restart_with_a_wrong_machine(cluster, a, 40 * DAY)
+    words = [*wrong, *cluster.command, "find", ":/", "--older-than", "30d", "--delete"]
+    said = subprocess.run(words, check=False, capture_output=True, text=True).stderr
+    return "clocks differ" in said and (a / "fresh").exists(), said
 
 
 @case("C3315")

@@ -87,6 +87,37 @@ def nor_does_an_import_that_overwrites_replace_what_was_moved_away(cluster, a, _
     return import_beside_a_move(cluster, a, "--overwrite")
 
 
+@case("A3302")
+def an_import_opens_no_directory_that_was_moved_away(cluster, a, _):
+    directories = [cluster.folder / f"source/results/{number}" for number in range(1500)]
+    for directory in directories:
+        directory.mkdir(0o700, parents=True)
+    imports(cluster, cluster.folder / "source", path="/lab")
+    for directory in directories:
+        directory.chmod(0o777)
+
+    def opened(top):
+        return sum(it.stat().st_mode & 0o777 == 0o777 for it in top.iterdir())
+
+    first = a / "lab/results" / os.listdir(cluster.folder / "source/results")[0]
+    with paused_once(
+        cluster, lambda: first.stat().st_mode & 0o7, "import", ":/lab", "--tree", cluster.folder / "source"
+    ):
+        (a / "lab/results").rename(a / "saved")
+        staged((before := opened(a / "saved")) < 1000, "it was too quick")
+    # Those that it had already looked at, and was about to change, are the rest of H3308.
+    return (later := opened(a / "saved") - before) <= 64, f"{later} were opened after the move"
+
+
+@case("A3300")
+def fs_rm_works_within_a_confined_credentials_path(cluster, a, _):
+    (a / "labs/one/scratch/run").mkdir(parents=True), (a / "labs/one/scratch/run/out").touch()
+    run(cluster, "credential", "issue", "lab", "--path", "/labs/one", "--out", cluster.folder / "lab")
+    words = [cluster.binary, "--cluster", cluster.folder / "lab", "fs", "rm", "-r", ":/labs/one/scratch"]
+    done = subprocess.run(words, check=False, capture_output=True, text=True)
+    return not done.returncode and not os.listdir(a / "labs/one"), f"it exited with {done.returncode}: {done.stderr}"
+
+
 @case("H3308")
 def an_import_undoes_no_chmod_that_is_made_while_it_copies(cluster, a, _):
     status = second_import_beside(cluster, a, lambda file: file.chmod(0o600))
@@ -161,7 +192,7 @@ def import_after_a_listing(cluster, node, act):
 
 @case("H3320")
 def an_import_after_a_listing_undoes_no_chmod(cluster, a, _):
-    modes = import_after_a_listing(cluster, a, lambda file: file.chmod(0o600))
+    modes = import_after_a_listing(cluster, a, lambda file: (file.chmod(0o600), file.touch()))
     return modes == {"touched": "600", "empty": "600", "untouched": "644"}, str(modes)
 
 

@@ -189,16 +189,13 @@ def set_clock(cluster, year):
 
 @case("I2")
 def chaos_cannot_move_a_servers_clock(cluster, a, b):
-    """`rankfs chaos` moves wall clocks with libfaketime. Daemons that are started so, and set to 2100, should stamp files with 2100."""
-    status, before = cluster.status(), own_clock(cluster)
-    for monitor in status["monitors"]:
-        os.kill(monitor["pid"], signal.SIGKILL), time.sleep(0.5)
-        daemon(cluster, "mon", "--name", monitor["name"], before=before), time.sleep(2)
+    """`rankfs chaos` moves wall clocks with libfaketime. A server that is started so, and set to 2100, should date its log by that."""
+    status, before, log = cluster.status(), own_clock(cluster), cluster.folder / "servers.log"
     for server in status["standbys"] + status["ranks"]:
-        again(cluster, server, before=before)
-    set_clock(cluster, 2100), (a / "d").mkdir()
-    year = time.gmtime((b / "d").stat().st_mtime).tm_year
-    return year == 2100, f"a new directory is of the year {year}"
+        again(cluster, server, before=before, stderr=log.open("a"))
+    set_clock(cluster, 2100), (a / "d").mkdir(), cluster.run("rank", "handover", 0).check_returncode()
+    years = sorted(set(re.findall(r"^(\d{4})-", log.read_text(), re.MULTILINE)))
+    return years[1:] == ["2100"], f"their log has the years {years}"
 
 
 @case("G8")

@@ -46,6 +46,16 @@ def fs_mv_refuses_what_mv_refuses(cluster, a, _):
     return not differences, f"differences: {differences}"
 
 
+@case("A3304")
+def fs_mv_destroys_nothing_by_a_link_that_leads_through_a_mount(cluster, a, _):
+    (a / "real").mkdir(), (a / "results").symlink_to(a / "real"), (a / "latest").symlink_to(a / "x")
+    for name in "xy":
+        (a / name).write_text(name)
+    moves = [(a / "latest", a / "x"), (":/x", ":/results"), (":/y", ":/results")]
+    statuses = [cluster.run("fs", "mv", *words).returncode for words in moves]
+    return all(statuses) and contents_in(a) == ["x", "y"], f"they exited with {statuses}, and left {names(a)}"
+
+
 @case("D3305")
 def seal_refuses_a_path_with_two_meanings_in_an_administrators_folder(cluster, a, _):
     trees = [a / "v1", Path(f"{a}{a}/v1")]

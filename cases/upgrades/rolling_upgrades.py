@@ -134,7 +134,8 @@ def put_one_back(old, new):
     """A monitor and a server. The server then takes over what the new release has journaled."""
     old.take_over("a"), old.take_over("s0")
     new.refuses("upgrade", "finish", saying="not every daemon is ready")
-    new.back_up()
+    if new.back_up():
+        wait_until(lambda: old.json("status")["backups"], "the backup was recorded")
 
     def has_moved_to_it():
         status = old.json("status")
@@ -226,8 +227,14 @@ def a_finished_upgrade_is_undone_by_a_restore(cluster, a, b):
     (a / "kept").write_bytes(contents), sync(a / "kept")
     cluster.unmount(), old.must("down"), new.must("up"), new.must("backup", backup)
     wait_until(lambda: new.run("upgrade", "finish").returncode == 0, "the upgrade was finished")
+    wait_until(lambda: new.json("status")["backups"], "the first backup was recorded")
+    first_at = time.monotonic()
+    time.sleep(3)
     new.must("fs", "mkdir", ":/later"), new.must("backup", cluster.folder / "too new")
-    wait_until(lambda: new.json("status")["backups"], "the backup was recorded")
+    wait_until(
+        lambda: new.json("status")["backups"][-1]["age_seconds"] < time.monotonic() - first_at - 1,
+        "the backup was recorded",
+    )
     new.must("down")
     old.refuses("up", saying="has been upgraded"), old.must("down")
     old.refuses("restore", cluster.folder / "too new", saying="another version")

@@ -40,13 +40,25 @@ impl Placed {
     /// Wherever it is at present.
     async fn now(paths: &Paths, handle: Handle) -> Result<Placed> {
         let (client, mut way, mut at) = (paths.client(), Vec::new(), handle);
-        while at.ino != Ino::ROOT {
+        let top = Placed::top_of_credential(client).await?;
+        while at.ino != top.handle.ino {
             let parent = client.parent(paths.caller(), at).await?.handle;
             way.push((client.name_of(at).await?, at));
             at = parent;
         }
-        let root = Placed { handle: at, path: Some(Vec::new()), depth: 0 };
-        Ok(way.iter().rfold(root, |above, (name, handle)| above.child(name, *handle)))
+        Ok(way.iter().rfold(top, |above, (name, handle)| above.child(name, *handle)))
+    }
+
+    /// A confined client may not climb above it.
+    async fn top_of_credential(client: &Client) -> Result<Placed> {
+        let mut top = Placed { handle: Handle::ROOT, path: Some(Vec::new()), depth: 0 };
+        for name in
+            client.identity().path.iter().flat_map(|path| path.split('/')).filter(|name| !name.is_empty())
+        {
+            top =
+                top.child(name.as_bytes(), client.own_step(top.handle, name.as_bytes()).await?.entry.handle);
+        }
+        Ok(top)
     }
 
     pub fn child(&self, name: &[u8], handle: Handle) -> Placed {

@@ -13,6 +13,8 @@ use crate::{Instant, Now, Timestamp, probe::Breach};
 const BILLION: i64 = 1_000_000_000;
 /// Clocks that a time service keeps differ by about this many nanoseconds. To follow each in turn would only add jitter.
 const TOLERANCE: i64 = 2_000_000;
+/// Sources that differ by more nanoseconds cannot both be nearly right.
+const DISPUTE: u64 = 60 * BILLION as u64;
 /// Clocks drift, so an exact reading gives way to a vaguer one after this long.
 const READING_LASTS: Duration = Duration::from_secs(30);
 
@@ -38,6 +40,8 @@ pub struct ClusterClock {
     readings: BTreeMap<usize, (Offset, Instant)>,
     /// Enough of the readings rule out any offset beyond these.
     agreed: Option<Offset>,
+    /// As many sources have one time as have a far earlier one.
+    is_disputed: bool,
     last_given: i64,
 }
 
@@ -72,6 +76,19 @@ impl ClusterClock {
             likely: sorted(|it| it.likely)[count / 2],
             most: sorted(|it| it.most)[needed - 1],
         });
+        // This machine's clock cannot settle that, since one of the sources may run here. A time that is too late gets no file
+        // purged afterwards, so the later one is taken.
+        let later_least = sorted(|it| it.least)[count / 2];
+        let earlier_most = sorted(|it| it.most)[(count - 1) / 2];
+        self.is_disputed = later_least > earlier_most.saturating_add_unsigned(DISPUTE);
+        if let Some(agreed) = self.agreed.as_mut().filter(|_| self.is_disputed) {
+            agreed.least = later_least;
+        }
+    }
+
+    /// The time may then be far too late, so nothing may be removed for its age.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
     }
 
     /// How many nanoseconds this machine's wall clock is behind, which is 0 if it may be right. None if too few have been heard.
@@ -109,22 +126,23 @@ mod tests {
         ToldTime { asked_at: at(seconds, 0).instant, wall: at(seconds, error).wall }
     }
 
-    /// Every case: which of four clocks is wrong, by how much, and which monitors have been heard.
+    /// Every case: which clocks are wrong, by how much, and which monitors have been heard. The server is the last, and may
+    /// share its machine with the first monitor.
     #[test]
-    fn one_wrong_clock_among_a_server_and_its_monitors_dates_nothing() {
-        for (case, error) in (0..4 * 8).flat_map(|case: usize| ERRORS.map(|error| (case, error))) {
-            let (wrong, heard) = (case / 8, case % 8);
-            let (mut clock, error_of) = (ClusterClock::default(), |it| if it == wrong { error } else { 0 });
-            for monitor in (0..3).filter(|monitor| heard >> monitor & 1 == 1) {
-                clock.hear(at(5, 0).instant, monitor, told(5, error_of(monitor)), 2);
-            }
+    fn one_wrong_machine_dates_nothing_early_and_nothing_late_unless_that_is_disputed() {
+        for wrong in [0b0001, 0b0010, 0b0100, 0b1000, 0b1001] {
             // A server that a majority of the monitors has not answered is given no rank.
-            if wrong < 3 || heard.count_ones() >= 2 {
-                assert_eq!(
-                    clock.correct(at(9, error_of(3))).wall,
-                    at(9, 0).wall,
-                    "{wrong} {error} {heard:b}"
-                );
+            for (heard, error) in
+                [0b011, 0b101, 0b110, 0b111].into_iter().flat_map(|it| ERRORS.map(|error| (it, error)))
+            {
+                let (mut clock, error_of) =
+                    (ClusterClock::default(), |it| if wrong >> it & 1 == 1 { error } else { 0 });
+                for monitor in (0..3).filter(|monitor| heard >> monitor & 1 == 1) {
+                    clock.hear(at(5, 0).instant, monitor, told(5, error_of(monitor)), 2);
+                }
+                let off_by = clock.correct(at(9, error_of(3))).wall.seconds - at(9, 0).wall.seconds;
+                let is_excused = heard != 0b111 && (off_by.abs() < 60 || (off_by > 0 && clock.is_disputed()));
+                assert!(off_by == 0 || is_excused, "{wrong:b} {error} {heard:b}: {off_by}");
             }
         }
     }

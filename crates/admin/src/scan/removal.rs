@@ -163,7 +163,7 @@ impl Removal {
                 .with_context(|| format!("the removals at rank {rank} have stopped"))?;
             anyhow::ensure!(
                 !fates.contains(&Fate::Refused(Errno::Invalid)),
-                "rank {rank} has refused the removals, since this machine's clock is far ahead of its own: set the one that is wrong"
+                "rank {rank} has refused the removals, since this machine's clock is far ahead of its own, or the monitors' clocks differ: set the one that is wrong"
             );
             scan.progress.inc(paths.len() as u64);
             let no_room = Fate::Refused(Errno::NoSpace);

@@ -42,6 +42,8 @@ const OWN_NUMBERS: u64 = 1 << 31;
 const BATCHES_REMEMBERED: usize = 16;
 
 pub struct Expiry {
+    /// The monitors' clocks differ, and too few are heard to tell which is right.
+    pub is_time_disputed: bool,
     running: Option<Running>,
     /// The last batches that were finished.
     done: VecDeque<(u64, Vec<Fate>)>,
@@ -92,6 +94,7 @@ impl Running {
 impl Expiry {
     pub(super) fn new(epoch: u64) -> Expiry {
         Expiry {
+            is_time_disputed: false,
             running: None,
             done: VecDeque::new(),
             last_step_at: None,
@@ -219,7 +222,8 @@ impl Expiry {
         }
         running.census = None;
         let (names, blind_since) = (std::mem::take(&mut running.batch.names), running.blind_since(cx));
-        if running.seconds_behind > MAX_SECONDS_BEHIND && names.iter().any(|it| it.successor.is_none()) {
+        let is_time_unsure = self.is_time_disputed || running.seconds_behind > MAX_SECONDS_BEHIND;
+        if is_time_unsure && names.iter().any(|it| it.successor.is_none()) {
             self.finished(&vec![Fate::Refused(Errno::Invalid); names.len()]);
         } else if running.batch.per_second > 0 {
             let expiring = Expiring::new(names, running.batch.unused_since, blind_since);

@@ -256,6 +256,10 @@ impl Rank {
         self.sessions.delayed.note_losses(now);
     }
 
+    pub fn note_disputed_time(&mut self, is_disputed: bool) {
+        self.background.expiry.is_time_disputed = is_disputed;
+    }
+
     /// How many of those that it inherited are not back yet.
     pub fn absent_sessions(&self) -> usize {
         self.coherence.absent().sessions().len()

@@ -573,6 +573,9 @@ impl Machine for Server {
         if let Some(rank) = self.post.rank_mut().filter(|_| !self.loses_few_packets.load(Relaxed)) {
             rank.note_losses(now.instant);
         }
+        if let Some(rank) = self.post.rank_mut() {
+            rank.note_disputed_time(self.wall_clock.is_disputed());
+        }
         let may_be_out_of_reach = !self.monitors.most_heard(self.now.awake);
         let wake = self.post.poll(now, may_be_out_of_reach, &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);

@@ -101,7 +101,7 @@ impl Importer {
     /// For a copy by a run that was killed before it had noted it, or that kept no records. Only the clocks are left to go by.
     async fn spare_unrecorded(&self, original: &Original, place: &Place, found: &Attr) -> Result<()> {
         ensure!(
-            !has_left_its_listing(original, found),
+            !has_left_its_listing(original, place, found),
             "a listing has brought it, and it has since been given another owner, mode or attribute in rankfs: {REMEDY}"
         );
         let may_be_a_users = original.core.kind == Kind::File
@@ -173,18 +173,17 @@ impl Importer {
     }
 }
 
-/// A listing writes no record. But it gives a file the same time of access and of change, and any later change parts those.
-fn has_left_its_listing(original: &Original, Attr { core, counts, .. }: &Attr) -> bool {
-    let (wanted, is_empty_file) = (&original.core, (core.kind, core.size) == (Kind::File, 0));
+/// A listing writes no record, so only the clocks are left to tell which side has given the file other rights.
+fn has_left_its_listing(original: &Original, place: &Place, Attr { core, counts, .. }: &Attr) -> bool {
+    let wanted = &original.core;
     // It takes from the group what the others lack.
     let modes = [wanted.mode, wanted.mode & !(0o070 & !(wanted.mode << 3))];
-    let is_as_listed = (core.uid, core.gid) == (wanted.uid, wanted.gid)
-        && modes.contains(&core.mode)
-        && core.acls.is_empty()
-        && !core.has_xattrs;
-    let is_from_a_listing =
-        core.lacks_contents() || (is_empty_file && !core.has_xattrs && core.acls.is_empty());
-    is_from_a_listing && counts.ctime != counts.atime && counts.ctime > original.ctime() && !is_as_listed
+    let is_plain = core.acls.is_empty() && !core.has_xattrs;
+    let is_as_listed =
+        (core.uid, core.gid) == (wanted.uid, wanted.gid) && modes.contains(&core.mode) && is_plain;
+    let is_an_empty_copy = (core.kind, core.size, core.version) == (Kind::File, 0, place.stamp.version());
+    let is_from_a_listing = core.lacks_contents() || (is_an_empty_copy && is_plain);
+    is_from_a_listing && counts.ctime > original.ctime() && !is_as_listed
 }
 
 /// As a walk would have summed it up.

@@ -272,8 +272,11 @@ impl Importer {
                 (self.client.mkdir(root, place.dir.handle, &place.name, 0).await?.outcome, true)
             }
         };
-        let mut guarded = self.guard(&original, &copy).await?;
         let placed = place.dir.child(&place.name, copy.handle);
+        if !is_new {
+            self.confirm_place(&placed).await?;
+        }
+        let mut guarded = self.guard(&original, &copy).await?;
         let dir =
             self.enter(original, (&copy, placed, is_new), (parent.path_of(&place.name), place.stamp)).await?;
         self.fill(&dir).await?;

@@ -9,6 +9,10 @@ use rankfs_proto::{Kind, ops::RenameMode};
 use super::{bytes, directory_or_itself, each, lead_to};
 use crate::commands::typed_path::{self, LastLink, as_path};
 
+/// Programs follow an absolute link from their machine's root.
+const MAY_LEAD_THROUGH_A_MOUNT: &str =
+    "it is a link that leads nowhere from the root of the file system, but may lead through a mount";
+
 #[derive(clap::Args)]
 pub struct Names {
     /// Take the target as the new name, even if it is a directory
@@ -40,9 +44,22 @@ async fn refuse_the_same_file(fs: &Paths, from: &[u8], to: &[u8]) -> Result<()> 
     if moved.is_some_and(|it| it.kind == Kind::Symlink) && replaced.kind != Kind::Symlink {
         // It only looks, so anybody's link may be followed.
         moved = lead_to(&fs.client().paths(fs.caller().clone()), from, true).await?;
+        ensure!(
+            moved.is_some(),
+            "{MAY_LEAD_THROUGH_A_MOUNT}, and so to that very file: remove the file first"
+        );
     }
     ensure!(moved.is_none_or(|it| it.handle.ino != replaced.handle.ino), "they are the same file");
     Ok(())
+}
+
+async fn is_directory(fs: &Paths, target: &[u8]) -> Result<bool> {
+    let found = lead_to(fs, target, true).await?;
+    ensure!(
+        found.is_some() || lead_to(fs, target, false).await?.is_none(),
+        "{MAY_LEAD_THROUGH_A_MOUNT}: give the path that it leads to, or -T to mean the link itself"
+    );
+    Ok(found.is_some_and(|it| it.kind == Kind::Directory))
 }
 
 pub async fn link(fs: &Paths, names: Names, symbolic: bool) -> Result<()> {
@@ -68,11 +85,7 @@ impl Names {
         };
         let context = || format!("cannot {verb} to {}", self.target.display());
         let target = typed_path::resolve(fs, &self.target, last).await.with_context(context)?;
-        let into = !self.no_target_directory
-            && lead_to(fs, &target, true)
-                .await
-                .with_context(context)?
-                .is_some_and(|it| it.kind == Kind::Directory);
+        let into = !self.no_target_directory && is_directory(fs, &target).await.with_context(context)?;
         ensure!(
             into || self.sources.len() == 1,
             "several sources need a directory, and {} is none",

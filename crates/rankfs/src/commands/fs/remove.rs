@@ -47,14 +47,14 @@ async fn empty(fs: &Paths, top: Placed) -> Result<()> {
     let take = async |change| unless_gone(client.change(caller, change).await?.done()).map(drop);
     let mut chores = vec![Chore::Empty(top.into(), Name::default())];
     while let Some(chore) = chores.pop() {
-        let (Chore::Empty(dir, _) | Chore::Rmdir(dir, ..)) = &chore;
-        if !dir.is_still_there(fs).await? {
-            continue;
-        }
         let (dir, after) = match chore {
-            Chore::Empty(dir, after) => (dir, after),
+            Chore::Empty(dir, after) if dir.is_still_there(fs).await? => (dir, after),
+            Chore::Empty(..) => continue,
             Chore::Rmdir(dir, name, ino) => {
-                take(Change::Rmdir { dir: dir.handle, name, expected: as_listed(&dir, ino) }).await?;
+                let expected = as_listed(&dir, ino);
+                if expected != Expected::Anything || dir.is_still_there(fs).await? {
+                    take(Change::Rmdir { dir: dir.handle, name, expected }).await?;
+                }
                 continue;
             }
         };

@@ -12,8 +12,10 @@ use rankfs_proto::{Attr, Core, Errno, Kind, Name, Timestamp, ops::MAX_PAGE_ENTRI
 
 pub async fn list(fs: &Paths, (typed, path): (&[u8], &[u8]), long: bool, heading: bool) -> Result<()> {
     let (client, caller) = (fs.client(), fs.caller());
-    let dir = match super::lead_to(fs, path, true).await? {
-        Some(entry) if entry.kind == Kind::Directory => entry.handle,
+    let dir = match super::lead_to(fs, path, true).await {
+        Ok(Some(entry)) if entry.kind == Kind::Directory => entry.handle,
+        // A link that root may not follow is shown as itself.
+        Err(error) if fs.refused_link().is_none() => return Err(error),
         _ => return show(fs, typed, Some(fs.lstat(path).await?).filter(|_| long)).await,
     };
     if heading {
