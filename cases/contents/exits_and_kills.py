@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import os
 import shlex
 import signal
@@ -225,3 +226,17 @@ def a_write_that_a_close_has_overtaken_is_committed_before_done(cluster, a, b):
     (a / "done").touch()
     found = (b / "out").read_bytes()
     return found == b"new bytes", f"beside `done`, the other node reads {found}"
+
+
+@case("A3050")
+def an_exit_does_not_wait_for_a_directorys_lock_on_behalf_of_a_thread(cluster, a, b):
+    """The kernel grants that lock by itself, and the job's next call waits for it. Nothing of that write has been done."""
+    (b / "locked").mkdir()
+    fcntl.flock(os.open(b / "locked", os.O_RDONLY), fcntl.LOCK_EX), (b / "locked/file").touch()
+    end = "fcntl.flock(locked, fcntl.LOCK_EX), beside(os.write, out, b'more'), os._exit(threading.active_count())"
+    with script(a, "STEP", f"locked = os.open('locked', os.O_RDONLY); {end}", path="out") as (shell, go):
+        go()
+        soon(lambda: shell.poll() is not None, 30)
+        status = shell.poll()
+    staged(status != 1, "the write did not wait for the lock")
+    return status == 2, f"the job's status is {status}"

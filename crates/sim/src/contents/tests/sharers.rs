@@ -148,7 +148,7 @@ impl Sharers {
 
 fn run(seed: u64) {
     let mut sharers = Sharers::new(seed);
-    sharers.set_full(seed % 4 != 0);
+    sharers.set_full(!seed.is_multiple_of(4));
     (0..STEPS).for_each(|number| sharers.step(number));
     sharers.set_full(false);
     sharers.script.run_for(20);
