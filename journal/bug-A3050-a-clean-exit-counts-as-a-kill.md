@@ -10,6 +10,7 @@ State: mended
 
 **Mend.** `Fate` in `callers/src/states.rs` tells a thread that *is cut short* from one whose process *is killed*, by the status of the process. Writes, closes, syncs and locks are dropped only for the second. Other calls are dropped for both, or an exit would wait for a `stat` on a rank that is down, and Linux lets nobody kill a process that is exiting.
 A look that fails for lack of descriptors is made again. Each use of "dying" was gone through: letting a caller go, whether an error is heard, the rest of an append, and a waiting `umount`.
+At first a write, a sync or a lock was also kept while it only waited for its job's lock on a directory, so an exit could wait for hours. That wait now ends when its thread is cut short (`an_exit_does_not_wait_for_a_directorys_lock_on_behalf_of_a_thread`).
 
 **Test.** `an_exit_waits_for_a_thread_that_is_in_close` and `an_exec_waits_for_a_thread_that_is_in_close` fail on 0.3.0. Three more cases of this number show that a crash, a kill and a thread that only looks still go at once. All run on Linux 6.1 too.
 

@@ -143,6 +143,16 @@ impl Call {
         self.mount.page_cache.of(id)
     }
 
+    /// For a wait that may last for hours, before anything of a write, a sync or a lock has been done. Nobody could kill an exit
+    /// that waited for it.
+    pub async fn unless_cut_short(&self, wait: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            _ = self.mount.kills.until(self.pid, |fate| fate == Fate::IsCutShort) => Err(Errno::Io),
+        }
+    }
+
     /// Whether an answer that is given now will reach the program. To a thread that the mount may not see, giving it is all
     /// that can be done.
     pub async fn is_listening(&self) -> bool {
@@ -297,9 +307,13 @@ impl Shared {
                 return Either::Left(operation(call));
             }
             let work = Box::pin(operation(call.clone()));
+            let outlasts_an_exit = !IfKilled::Abandon.lets_go(request.opcode()).contains(&Fate::IsCutShort);
             Either::Right(Box::pin(async move {
-                call.copy_directory_locks().await?;
-                call.follow_leavers(suspects).await?;
+                let turn = async {
+                    call.copy_directory_locks().await?;
+                    call.follow_leavers(suspects).await
+                };
+                if outlasts_an_exit { call.unless_cut_short(turn).await } else { turn.await }?;
                 if is_limited { call.limited(work).await } else { work.await }
             }))
         });

@@ -389,7 +389,7 @@ impl Call {
         let (file, end) = (open.file.handle(), offset + data.len() as u64);
         self.learn_groups_if_set_gid(open.id);
         self.clear_set_id_before_write(open.id).await?;
-        self.copy_directory_locks().await?;
+        self.unless_cut_short(self.copy_directory_locks()).await?;
         let unanswered = self.pages(open.id).doubt_growth_unless_defused();
         let has_appended = match self.write_for_program(open, offset, how, data).await {
             Err(Errno::Again) => {
