@@ -30,13 +30,11 @@ pub fn is_saving() -> bool {
     IS_SAVING.get()
 }
 
-fn saving<T>(save: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+fn saving<T>(save: impl FnOnce() -> T) -> io::Result<T> {
     let was_saving = IS_SAVING.replace(true);
     let saved = catch_unwind(AssertUnwindSafe(save));
     IS_SAVING.set(was_saving);
-    saved.unwrap_or_else(|_| {
-        Err(io::Error::other("it has met a state that it cannot save, which its log names"))
-    })
+    saved.map_err(|_| io::Error::other("it has met a state that it cannot save, which its log names"))
 }
 
 pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
@@ -88,7 +86,7 @@ impl Parts {
     pub fn pass_all(&mut self, pass: impl FnOnce(&mut Parts)) {
         if self.is_loading {
             pass(self);
-        } else if let Err(error) = saving(|| Ok(pass(self))) {
+        } else if let Err(error) = saving(|| pass(self)) {
             self.error.get_or_insert(error);
         }
     }
@@ -135,6 +133,7 @@ impl Parts {
                     bytes.map_or(Ok(()), |bytes| table.load(&bytes))
                 } else {
                     saving(|| table.save().map(|bytes| parts.lock().insert(name.clone(), bytes)))
+                        .and_then(|saved| saved)
                 };
                 parts.lock().note(&name, passed);
             }

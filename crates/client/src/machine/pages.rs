@@ -135,7 +135,8 @@ impl PageLeases {
         // A recall's number means nothing on another connection.
         let put_off = self.asked_for.values_mut().flat_map(|meanwhile| &mut meanwhile.recalls);
         put_off.filter(|(recaller, _)| *recaller == rank).for_each(|(_, ranges)| *ranges = None);
-        self.passed_earlier.extend(self.passed.extract_if(.., |&(_, recaller, _)| recaller == rank));
+        self.passed_earlier.extend(self.passed.iter().filter(|&&(_, recaller, _)| recaller == rank));
+        self.passed.retain(|&(_, recaller, _)| recaller != rank);
         let mut files = Vec::new();
         for (&file, (_, state)) in self.leases.iter_mut().filter(|(_, (lessor, _))| *lessor == rank) {
             if self.ranges.remove(&file).is_some() {
