@@ -35,8 +35,21 @@ def with_stopper(cluster, removal):
     (folder := cluster.folder / f"stopper-{removal}").mkdir()
     # The real one needs another name, or the loader would take the stand-in for it.
     with open(real, "rb") as original:
-        (renamed := folder / "libradoz.so.2").write_bytes(original.read().replace(b"librados.so.2\0", b"libradoz.so.2\0"))
-    build = ["cc", "-shared", "-fPIC", "-o", folder / "librados.so.2", "-xc", "-", "-xnone", "-Wl,--no-as-needed", renamed]
+        (renamed := folder / "libradoz.so.2").write_bytes(
+            original.read().replace(b"librados.so.2\0", b"libradoz.so.2\0")
+        )
+    build = [
+        "cc",
+        "-shared",
+        "-fPIC",
+        "-o",
+        folder / "librados.so.2",
+        "-xc",
+        "-",
+        "-xnone",
+        "-Wl,--no-as-needed",
+        renamed,
+    ]
     subprocess.run(build, input=STOPPER, text=True, check=True)
     return os.environ | {"LD_LIBRARY_PATH": str(folder), "REAL_LIBRADOS": str(renamed), "STOP_AT": str(removal)}
 
@@ -55,7 +68,9 @@ def stop_daemons(cluster, but=None):
 
 def stalled_restore(cluster, removal):
     stop_daemons(cluster)
-    command = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"], env=with_stopper(cluster, removal))
+    command = subprocess.Popen(
+        [*cluster.command, "restore", cluster.folder / "backup"], env=with_stopper(cluster, removal)
+    )
     staged(os.WIFSTOPPED(os.waitpid(command.pid, os.WUNTRACED)[1]), "the restore has ended")
     return command
 

@@ -124,7 +124,9 @@ def add_halves(command):
         """The pool and the backup each have a block and a pack damaged, in different places. The backup has lost a file too."""
         write(a / "victim", IN_A_BLOCK)
         damage(stored(cluster, "block.*")[0], "missing")
-        files = {f"f{number}": write(a / f"f{number}", 3000) for number in range(30)} | {"large": write(a / "large", MIB)}
+        files = {f"f{number}": write(a / f"f{number}", 3000) for number in range(30)} | {
+            "large": write(a / "large", MIB)
+        }
         refused(cluster, "backup", cluster.folder / "backup"), stop(cluster)
         for pattern, kind in ("*.pack.*", "packs"), ("block.*", "blocks"):
             flip(max((it[0] for it in stored(cluster, pattern)), key=lambda it: it.stat().st_size), 1000)
@@ -211,7 +213,9 @@ def a_fetch_makes_a_path_of_any_depth(cluster, a, _):
     name = "d" * 200
     os.mkdir("deepest", dir_fd=descend(a, 60, name)), back_up(cluster)
     done = cluster.run("backup", cluster.folder / "backup", "--fetch", "/", "--to", cluster.folder / "copy")
-    found = subprocess.run(["find", cluster.folder / "copy", "-name", "deepest"], capture_output=True, check=False).stdout
+    found = subprocess.run(
+        ["find", cluster.folder / "copy", "-name", "deepest"], capture_output=True, check=False
+    ).stdout
     subprocess.run(["rm", "-rf", cluster.folder / "copy"], check=True)
     return done.returncode == 0 and len(found) > 12_000, done.stderr[-200:] or "it is there"
 

@@ -3,12 +3,14 @@
 import json
 import os
 import re
+import signal
 import subprocess
 
 from library.backups import start, stop
 from library.ceph import DATA, METADATA, objects, tool
+from library.commands import run
 from library.damage import BULLSEYE
-from library.rig import by_hand, case, on
+from library.rig import by_hand, case, on, sync
 from library.salvage import everything, judge, populate
 from library.waiting import wait_until
 
@@ -91,3 +93,23 @@ add_rot("rados", "a_block", DATA, "block.", False, 19)
 add_rot("rados", "a_cached_pack", DATA, "rank.1.pack.", True, 0)
 add_rot("rados", "a_cached_table", METADATA, "rank.1.table.", True, 0)
 add_rot("rados", "a_serving_journal", METADATA, "rank.1.journal.", True, 0)
+
+
+@case("E3169")
+@on(lambda _: ["--store", "rados-ec"])
+def a_repair_gives_up_no_block_whose_sound_shard_is_on_an_osd_that_is_down(cluster, a, _):
+    """One of its three shards has rotted, and Ceph answers EIO while another is out of reach."""
+    cluster.ceph = cluster.folder / "cluster/ceph"
+    (a / "file").write_bytes(contents := os.urandom(200_000)), sync(a / "file")
+    (block,) = objects(cluster, DATA, "block.")
+    rot(cluster, [contents_of(cluster, DATA, block)[6 * SHARD + 100 :][:400]])
+    osd = json.loads(tool(cluster, "ceph", "osd", "map", DATA, block, "-f", "json"))["acting"][2]
+    os.kill(int((cluster.ceph / f"run/osd.{osd}.pid").read_text()), signal.SIGKILL)
+    tool(cluster, "ceph", "osd", "down", osd)
+    first = cluster.run("repair", "--yes")
+    if first.returncode != 1 or f"osd.{osd}, which is down" not in first.stderr:
+        return False, first.stdout + first.stderr
+    tool(cluster, "ceph", "osd", "lost", osd, "--yes-i-really-mean-it")
+    assert "with 1 losses" in run(cluster, "repair"), "an OSD that is lost for good keeps a repair from its work"
+    stop(cluster)
+    return (start(cluster) / "file").read_bytes() == contents, first.stderr

@@ -39,6 +39,10 @@ impl<L: Layer> Store for Layered<L> {
         self.0.around(Some(name), self.1.scavenge(name))
     }
 
+    fn hope_for(&self, name: &str) -> Pending<Option<String>> {
+        self.0.around(Some(name), self.1.hope_for(name))
+    }
+
     fn guard(&self, name: &str) -> Pending<Guard> {
         self.0.around(Some(name), self.1.guard(name))
     }

@@ -138,6 +138,11 @@ pub trait Store: Send + Sync + 'static {
         Box::pin(async { Ok(None) })
     }
 
+    /// For a damaged object: why it may yet become readable, in words. None if the store has tried all that it has of it.
+    fn hope_for(&self, _name: &str) -> Pending<Option<String>> {
+        Box::pin(async { Ok(None) })
+    }
+
     /// The object's guard alone.
     fn guard(&self, name: &str) -> Pending<Guard>;
 

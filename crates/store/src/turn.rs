@@ -9,6 +9,7 @@
 //! A read that gets no answer ends the turn too. So code that takes such a read for "not there" cannot act on that.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -38,6 +39,8 @@ struct Shared {
     held: Mutex<Option<(PoolState, Guard)>>,
     has_made_label: AtomicBool,
     is_yet_to_be_taken: async_lock::Mutex<bool>,
+    /// The objects that are known to be damaged for good.
+    hopeless: Mutex<BTreeSet<String>>,
     /// Why it may change nothing more.
     stopped: OnceLock<String>,
     /// Nobody else ever writes objects with this epoch.
@@ -52,6 +55,7 @@ impl Turn {
             held: Mutex::default(),
             has_made_label: AtomicBool::new(false),
             is_yet_to_be_taken: false.into(),
+            hopeless: Mutex::default(),
             stopped: OnceLock::new(),
             own_epoch: OnceLock::new(),
         }))
@@ -207,11 +211,22 @@ impl Fenced {
         let (Fenced { turn, store }, name) = (self.clone(), name.to_owned());
         Box::pin(async move {
             turn.ensure_answered()?;
-            persist(&store, || read(&store, &name)).await.inspect_err(|error| {
-                if !matches!(error, StoreError::Missing | StoreError::Damaged(_)) {
-                    turn.stop(format!("cannot read {name}: {error}"));
+            let answer = persist(&store, || read(&store, &name)).await;
+            let doubt = match &answer {
+                Ok(_) | Err(StoreError::Missing) => None,
+                // Reading round the damage meets it many times.
+                Err(StoreError::Damaged(_)) if turn.0.hopeless.lock().contains(&name) => None,
+                Err(StoreError::Damaged(_)) => {
+                    let hope = persist(&store, || store.hope_for(&name)).await;
+                    let doubt = hope.unwrap_or_else(|error| Some(error.to_string()));
+                    turn.0.hopeless.lock().extend(doubt.is_none().then(|| name.clone()));
+                    doubt
                 }
-            })
+                Err(error) => Some(error.to_string()),
+            };
+            let Some(doubt) = doubt else { return answer };
+            turn.stop(format!("cannot read {name}: {doubt}"));
+            turn.ensure_answered().and(answer)
         })
     }
 

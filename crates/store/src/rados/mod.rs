@@ -200,6 +200,19 @@ impl Store for RadosStore {
         })
     }
 
+    fn hope_for(&self, name: &str) -> Pending<Option<String>> {
+        let object = name.to_owned();
+        self.0.run(None, |pool| {
+            off_thread(move || {
+                let ask = |command| {
+                    pool.cluster.query(command).map_err(|error| StoreError::Unknown(error.to_string()))
+                };
+                let place = ask(json!({"prefix": "osd map", "pool": pool.name, "object": object}))?;
+                Ok(absent_osds(&place, &ask(json!({"prefix": "osd dump"}))?))
+            })
+        })
+    }
+
     fn guard(&self, name: &str) -> Pending<Guard> {
         let snapshot = self.snapshot(name, 0, 0, true);
         Box::pin(async { Ok(take_guard(&mut snapshot.await?)) })
@@ -333,6 +346,27 @@ fn unreadable(error: io::Error) -> StoreError {
         Some(libc::EIO) => StoreError::Damaged(format!("Ceph cannot read it: {error}")),
         _ => translate(error),
     }
+}
+
+/// An erasure-coded pool answers EIO if the shards that are in reach are too few, though an OSD that is down has a sound one.
+/// `place` is Ceph's answer to `osd map`, and `map` that to `osd dump`.
+fn absent_osds(place: &Value, map: &Value) -> Option<String> {
+    const NO_OSD: u64 = i32::MAX as u64;
+    let lacks_a_shard = place["acting"].as_array()?.iter().any(|osd| osd == NO_OSD);
+    let may_return = |osd: &&Value| {
+        let is_destroyed =
+            osd["state"].as_array().is_some_and(|states| states.iter().any(|it| it == "destroyed"));
+        osd["up"] == 0 && !is_destroyed && osd["lost_at"].as_u64() < osd["down_at"].as_u64()
+    };
+    let down = Vec::from_iter(
+        map["osds"].as_array()?.iter().filter(may_return).map(|it| format!("osd.{}", it["osd"])),
+    );
+    (lacks_a_shard && !down.is_empty()).then(|| {
+        format!(
+            "a part of it may be on {}, which is down. Bring that back, or tell Ceph by `ceph osd lost` that it is gone for good",
+            down.join(" or ")
+        )
+    })
 }
 
 fn is_denied(error: &io::Error) -> bool {
