@@ -31,4 +31,4 @@ the pool has been opened as a daemon opens it. A dry repair and a comparison of 
 | A restore that keeps the old file system | 495 | 6 |
 | A restore onto empty pools, an undoing, a repair with four kinds of damage | over 100 each | 4, 5 and 4 |
 
-The seven tests took 105 s side by side on four cores of a busy machine. A restore on real processes outwaits a lease three times, so the same there would take hours. The tests need a seam that 0.3.0 lacks, and so cannot run on it. PLANTED
+The seven tests took 105 s side by side on four cores of a busy machine. A restore on real processes outwaits a lease three times, so the same there would take hours. The tests need a seam that 0.3.0 lacks, and so cannot run on it.

@@ -22,8 +22,6 @@ Ceph's EIO was thought to be final, and is not ([E3169](bug-E3169-a-repair-gives
 | Read all that stays | A day's backup would read petabytes |
 | **Read what stays and the old one lacks** | Damage in a shared file costs both alike. So what stays is whole if the old one was, and the time follows the changes |
 
-COST
-
 ## An object was judged as a whole
 [F3158](bug-F3158-a-partly-damaged-object-counts-as-lost.md). The repair had its own test of a copy, and passing it the used ranges would have mended one of three ways. It now hands each flaw that its own verifier finds to the mender that a
 restore uses, and what that cannot mend is the loss. That took away the repair's special treatment of incomplete backups.

@@ -16,3 +16,6 @@ State: mended
 A file that is deleted from the folder while a backup runs is still noticed only by `--verify`, like one that is deleted just after. But no older backup goes for one that lacks it ([F3153](bug-F3153-a-sound-backup-goes-for-a-damaged-one.md)).
 
 **Test.** The cases of F3168, which fail on 0.3.0.
+
+**Not shown again.** [576](576-a-record-of-the-last-code.md) found `status` silent about a lost older segment of a journal. That was staged after a takeover, and after the journal had rolled over. `check` named the segment,
+and within seconds the holder's next checkpoint had done away with it. So there is no case of it, and nothing was changed. It can last only while a rank writes no checkpoint.

@@ -22,7 +22,10 @@ use rankfs_store::{PoolState, Pools, SharedStore, StoreError, create_exactly};
 
 use super::{
     Destination, adoption, claims,
-    contents::{left_out::LeftOut, put_back::PutBack},
+    contents::{
+        left_out::LeftOut,
+        put_back::{PutBack, Written},
+    },
     folder::Folder,
     home, in_parallel,
     index::Index,
@@ -230,10 +233,10 @@ impl Restore<'_> {
         let Some(catalog) = &index.contents else { return Ok(BTreeSet::new()) };
         // If this goes no further, or is undone, the present file system must free what it has no use for.
         let has_noted_blocks = Mutex::new(false);
-        let before_writing = &|pack: Option<(&RankImage, &str)>| match pack {
+        let before_writing = &|written: Written| match written {
             _ if !has_a_file_system => Ok(()),
-            Some((image, pack)) => Ok(block_on(image.mark_pack(store, pack))?),
-            None => match &mut *has_noted_blocks.lock() {
+            Written::Pack(image, pack) => Ok(block_on(image.mark_pack(store, pack))?),
+            Written::Block => match &mut *has_noted_blocks.lock() {
                 true => Ok(()),
                 noted => orphans::suspect(store).map(|()| *noted = true),
             },

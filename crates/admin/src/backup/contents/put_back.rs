@@ -36,8 +36,13 @@ pub struct PutBack<'a> {
     pub data: &'a SharedStore,
     /// The pool's present file system is to be kept, so none of its blocks may be overwritten.
     pub keeps_others: bool,
-    /// It is told before a block is written, or else this rank's pack of that name.
-    pub before_writing: &'a (dyn Fn(Option<(&RankImage, &str)>) -> Result<()> + Sync),
+    pub before_writing: &'a (dyn Fn(Written) -> Result<()> + Sync),
+}
+
+pub enum Written<'a> {
+    Block,
+    /// This rank's, of this name.
+    Pack(&'a RankImage, &'a str),
 }
 
 impl PutBack<'_> {
@@ -69,7 +74,7 @@ impl PutBack<'_> {
                      has its own {object}. Nothing was erased. Give --yes to lose the present one, or restore into a new cluster"
                 );
             }
-            (self.before_writing)(None)?;
+            (self.before_writing)(Written::Block)?;
             self.write(&object, better.clone())?;
             Ok((!is_sound(block, used, &better)).then_some(object))
         })?);
@@ -90,7 +95,7 @@ impl PutBack<'_> {
             if let Some(hash) = hash.filter(|_| present.is_empty())
                 && let Ok(copy) = self.folder.read(&pack_file(&pack, hash))?
             {
-                (self.before_writing)(Some((image, &pack)))?;
+                (self.before_writing)(Written::Pack(image, &pack))?;
                 self.write(&pack, copy.clone())?;
                 present = copy;
             }
