@@ -28,6 +28,8 @@ With the tester's scripts, on a busy machine, once each:
 | The helper's threads, with 1,300 files at a paused rank | About 970 | 58 |
 | Reads with zeros at the limit on threads | 1 to 10% | 0 of 956 |
 
+A truncation beside another node's reader needs one errand. Its median took 12.4, 13.0 and 11.1 ms before, and 9.2, 10.0 and 7.1 ms after. Those were not release builds, and the machine's load was about 100.
+
 ## Wrong guesses
 - A case that cut a file and read it passed on 0.3.0, in 150 tries. The kernel believes a short read, and hides the zeros, unless something else touches the inode meanwhile. Beside a writer, 30 of 30 were wrong.
 - The mount was served before its new helper had any thread. A case that took the room away at once then waited for ever. A mount now waits up to 2 s for its helper's first word.

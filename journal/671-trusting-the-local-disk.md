@@ -16,3 +16,13 @@ Only the chosen ones were built.
 | Keep every written-back original in memory, and let write-backs wait for room | An exit would hang on a full disk. So if the spill is behind, they go back to their old places, which needs no room |
 
 One thread at a time uses the disk, and its turn lasts until what it has read has been used. So no page can move between the reading and the comparison, and a stalled disk takes one thread.
+
+## What it costs
+Reading a mapping of 900 MiB through `O_RDWR`, with the spill in `/var/tmp`. The builds were not release builds, the machine's load was about 100, and other changes lie between them too.
+
+| | Seconds, in turn |
+|---|---|
+| Before (`443c6e7b`) | 4.9; 3.8; 4.1 |
+| After (`66aca7d1`) | 5.1; 4.8; 4.0 |
+
+A slower disk would show more. None was tried.

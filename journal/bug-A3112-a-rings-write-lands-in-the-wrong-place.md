@@ -10,7 +10,7 @@ State: mended
 
 **Mend.** Before Linux 7.3, a file that is opened with `O_DIRECT` takes the kernel's other path. Where it cannot, the mount fails the retry, so that the program gets the short count. See [672](672-a-rings-position.md).
 
-**Test.** `a_rings_write_that_meets_a_quota_leaves_each_part_in_its_place` and `a_rings_direct_writes_move_their_descriptor`, which `scripts/test-old-kernel` runs.
+**Test.** `a_rings_write_that_meets_a_quota_leaves_each_part_in_its_place` and `a_rings_direct_writes_move_their_descriptor`, which `scripts/test-old-kernel` runs. Both fail with 0.3.0 on 6.1, and now pass on 6.1 and 6.12.
 
 **Cost.** From Linux 6.6 to 7.2, a reader with `O_DIRECT` holds a lease on pages, as on 6.1.
 

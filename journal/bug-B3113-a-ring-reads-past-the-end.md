@@ -10,4 +10,4 @@ State: mended
 
 **Mend.** The same.
 
-**Test.** `a_ring_reads_nothing_past_the_end`, which `scripts/test-old-kernel` runs.
+**Test.** `a_ring_reads_nothing_past_the_end`, which `scripts/test-old-kernel` runs. It fails with 0.3.0 on 6.1, and now passes on 6.1 and 6.12.

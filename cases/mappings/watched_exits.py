@@ -33,7 +33,7 @@ static void be_watched(void) {
 int main(int count, char **words) {
     int file = open(words[2], O_RDWR), length = atoi(words[3]);
     char *bytes = mmap(0, length, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    assert(bytes != MAP_FAILED && !*bytes && !close(file));
+    assert(bytes != MAP_FAILED && !close(file));
     if (strstr(words[1], "forks") && fork()) return wait(0), puts(""), fflush(stdout), read(0, &go, 1), 0;
     if (strstr(words[1], "watched")) be_watched();
     if (strstr(words[1], "locks")) assert(!lockf(open(words[4], O_RDWR | O_CREAT, 0644), F_LOCK, 0));

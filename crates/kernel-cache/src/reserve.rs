@@ -111,3 +111,17 @@ impl Pool {
         }
     }
 }
+
+#[test]
+fn the_last_threads_go_only_to_work_that_is_under_way() {
+    let mut pool = Pool { threads: RESERVE, idle: RESERVE, ..Pool::default() };
+    let mut begins = |purpose| {
+        pool.waiting.push_back((purpose, Box::new(|| ())));
+        pool.take().is_some_and(|(taken, _)| taken == purpose)
+    };
+    let begun = (0..100).filter(|&id| begins(Purpose::Notice(INodeNo(id)))).count();
+    assert_eq!(begun, RESERVE - LEFT_FOR_WORK_UNDER_WAY);
+    assert!(begins(Purpose::Spill));
+    let more = (0..100).filter(|_| begins(Purpose::Notice(INodeNo(0)))).count();
+    assert_eq!((more, pool.idle), (LEFT_FOR_WORK_UNDER_WAY - 2, 1));
+}

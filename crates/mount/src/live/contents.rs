@@ -478,7 +478,6 @@ impl Call {
         }
         // Any other closer is a child that has only inherited the descriptor.
         if flushed.is_ok()
-            && self.mount.kernel.may_have_pages(open.id)
             && let Some(opener) = open.locking.mapper.as_ref().filter(|opener| opener.is(&self.process()))
         {
             self.mount.writers.note_mapper(opener, open.file.handle(), file);
