@@ -1,4 +1,4 @@
-//! The inodes that have just come from another rank. Their queues for locks have not come with them, and are made anew as each
+//! The locked files that have just come from another rank. Their queues for locks have not come with them, and are made anew as each
 //! waiter follows.
 
 use std::time::Duration;
@@ -17,13 +17,14 @@ const FOLLOWED_WITHIN: Duration = POLLED_WITHIN.saturating_mul(2);
 pub struct Arrivals(HashMap<Ino, Instant>);
 
 impl Arrivals {
-    /// For this rank's part of a transaction that has been committed. It does not say which of its inodes were here before.
+    /// For this rank's part of a transaction that has been committed.
     pub fn note(&mut self, now: Instant, part: &Part) {
         for (key, row) in &part.writes {
             if let &Key::Inode(ino) = key
+                && part.writes.get(&Key::Locks(ino)).is_some_and(Option::is_some)
                 && matches!(row.as_deref().and_then(rows::decode), Some(Place::Here(_)))
             {
-                self.0.insert(ino, now + FOLLOWED_WITHIN);
+                self.0.entry(ino).or_insert(now + FOLLOWED_WITHIN);
             }
         }
     }
@@ -33,6 +34,7 @@ impl Arrivals {
     }
 
     pub(super) fn sweep(&mut self, now: Instant) {
-        self.0.retain(|_, followed_at| now < *followed_at);
+        // Each is kept as long again, or a file that keeps coming back could never be locked.
+        self.0.retain(|_, followed_at| now < *followed_at + FOLLOWED_WITHIN);
     }
 }

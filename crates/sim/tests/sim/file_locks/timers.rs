@@ -131,3 +131,22 @@ fn a_waiter_that_has_been_served_does_not_get_its_old_place_back() {
     scene.stays_blocked(again, millis(20));
     assert_eq!(take(&mut scene, B, file, lock), Outcome::Done);
 }
+
+#[test]
+fn a_file_that_has_moved_with_no_lock_is_locked_at_once() {
+    let mut scene = Scene::new(2, 0);
+    let (file, dirs) = (new_file(&mut scene), scene.dirs.clone());
+    scene.by(C).change(rename((dirs[0], "f"), (dirs[1], "f")));
+    scene.promptly(A, Change::Lock { file, lock: whole(LockMode::Exclusive) }, millis(50));
+}
+
+/// C3021's rest, which is expected to fail. Nothing tells the new rank that a file with no lock has waiters.
+#[test]
+#[should_panic(expected = "a newcomer has passed the queue")]
+fn a_newcomer_does_not_pass_the_queue_of_a_file_that_moves_between_two_holders() {
+    newcomer_beside(|scene, dir| {
+        let (file, to) = (scene.by(C).lookup(dir, "f").unwrap().handle, scene.dirs[1]);
+        assert_eq!(take(scene, A, file, whole(LockMode::Unlock)), Outcome::Done);
+        scene.by(C).change(rename((dir, "f"), (to, "f")));
+    });
+}
