@@ -20,3 +20,13 @@
 - **`mount --replace` comes to rest first,** so no line is passed on. The two fields that 0.3.0 saves for its logs are read and ignored.
 
 The race tester's judge again expects each append to be seen at once, and the simulator's no longer excuses a dropped line.
+
+## Cost
+`scripts/time-contents PROGRAM log` writes 20,000 lines. These are seconds, for release builds in turn, on four cores of a machine whose load was about 160 on 32 cores. A quiet machine was not to be had.
+
+| | `425f5d2b` | Now |
+|---|---|---|
+| Through `>` | 0.45; 0.42; 0.51 | 0.54; 0.41; 0.67 |
+| Through `>>` | 0.38; 0.37; 0.44 | 17.8; 18.4; 20.1 |
+
+That is 0.9 ms for each line, and what [B2560](bug-B2560-each-line-of-a-log-waits-for-its-rank.md) had found before the lease. The guess had been several seconds. Where the time goes was not measured.
