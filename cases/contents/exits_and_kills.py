@@ -12,10 +12,11 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 from library.damage import without_standbys
 from library.processes import stopped
-from library.rig import case, on, staged, sync
+from library.rig import case, expected_to_fail, on, staged, sync
 from library.rings import FullRing
 from library.space import OUTPUT, leave_room, small_pool
 from library.waiting import soon
@@ -35,6 +36,21 @@ assert os.write(out, b'x' * {size}) == {size}
 os.write(2, b'%f\\n' % began), os.read({wire}, 1)
 {end}
 """
+
+
+def stat_of(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "stat").read_text()
+    return "gone"
+
+
+@contextlib.contextmanager
+def paused(holder):
+    """A process's other threads go on serving until the one that has the signal gets a core."""
+    with stopped([holder]):
+        threads = Path(f"/proc/{holder}/task")
+        assert soon(lambda: all(") T " in stat_of(it) for it in threads.iterdir()))
+        yield
 
 
 def far_folder(cluster, a):
@@ -75,7 +91,7 @@ def keeps_its_order(cluster, a, b, line, end):
     holder = far_folder(cluster, a)
     (a / "done").touch(), sync(a / "done")
     with script(a, line, end) as (shell, go):
-        with stopped([holder]):
+        with paused(holder):
             go()
             time.sleep(WATCHED_FOR)
             is_early = shell.poll() is not None or (b / "done").read_bytes() != b"" or (b / "new").exists()
@@ -103,7 +119,7 @@ def an_exec_waits_for_a_thread_that_is_in_close(cluster, a, b):
 
 def goes_at_once(cluster, a, end, wanted):
     holder = far_folder(cluster, a)
-    with script(a, "STEP", end) as (shell, go), stopped([holder]):
+    with script(a, "STEP", end) as (shell, go), paused(holder):
         go()
         soon(lambda: shell.poll() is not None, 30)
         return shell.poll() == wanted, f"with its rank down, the job's status is {shell.poll()}"
@@ -126,7 +142,7 @@ def a_job_that_is_killed_beside_a_thread_in_close_goes_at_once(cluster, a, b):
 def an_exit_does_not_wait_for_a_thread_that_only_looks(cluster, a, b):
     holder = far_folder(cluster, a)
     end = "os.close(out), beside(os.stat, 'far/unknown/name'), os._exit(0)"
-    with script(a, "STEP", end, path="near") as (shell, go), stopped([holder]):
+    with script(a, "STEP", end, path="near") as (shell, go), paused(holder):
         go()
         soon(lambda: shell.poll() is not None, 30)
         return shell.poll() == 0, f"with that thread's rank down, the job's status is {shell.poll()}"
@@ -164,6 +180,47 @@ def a_step_in_another_process_group_follows_a_killed_one(cluster, a, b):
 
 @case("A3051")
 @on(without_standbys)
+def a_script_with_another_child_follows_a_step_that_was_killed_in_a_session(cluster, a, b):
+    return keeps_its_order(cluster, a, b, "sleep 30 2>&- & setsid -w STEP; mkdir new; kill $!", KILLS_ITSELF)
+
+
+def by_python(lines):
+    """A script that has another child, and polls for its steps."""
+    start = "import subprocess; run = lambda line, **more: subprocess.run(line.split(), close_fds=False, timeout=99, **more)"
+    return f"""{sys.executable} -c "{start}; other = subprocess.Popen(['sleep', '30']); {lines}; other.kill()" """
+
+
+@case("A3051")
+@on(without_standbys)
+def a_script_that_polls_keeps_its_order_under_timeout(cluster, a, b):
+    return keeps_its_order(cluster, a, b, by_python("run('STEP'); run('timeout 100 mkdir new')"), KILLS_ITSELF)
+
+
+@case("A3061")
+@expected_to_fail
+@on(without_standbys)
+def a_script_that_polls_for_a_step_in_a_session_keeps_its_order(cluster, a, b):
+    line = by_python("run('STEP', start_new_session=True); run('mkdir new')")
+    return keeps_its_order(cluster, a, b, line, KILLS_ITSELF)
+
+
+@case("A3062")
+@expected_to_fail
+@on(without_standbys)
+def a_rename_that_follows_a_killed_step_holds_up_no_stranger(cluster, a, b):
+    holder = far_folder(cluster, a)
+    for name in "mine", "theirs":
+        (a / name / "folder").mkdir(parents=True), (a / name / "file").touch()
+    with script(a, "STEP; mv mine/file mine/folder", KILLS_ITSELF) as (_, go), paused(holder):
+        go()
+        time.sleep(WATCHED_FOR)
+        stranger = subprocess.Popen(["mv", "file", "folder"], cwd=a / "theirs", start_new_session=True)
+        has_ended = soon(lambda: stranger.poll() is not None, 5)
+    return has_ended, f"the stranger's rename ended while the killed step's rank was down: {has_ended}"
+
+
+@case("A3051")
+@on(without_standbys)
 def a_sync_follows_a_killed_step(cluster, a, b):
     return keeps_its_order(cluster, a, b, "STEP; sync done", KILLS_ITSELF)
 
@@ -174,7 +231,7 @@ def other_jobs_and_removals_do_not_wait_for_a_killed_step(cluster, a, b):
     holder = far_folder(cluster, a)
     for name in "removed", "emptied":
         (a / name).write_text("old"), sync(a / name)
-    with script(a, "STEP; rm removed && : > emptied", KILLS_ITSELF) as (shell, go), stopped([holder]):
+    with script(a, "STEP; rm removed && : > emptied", KILLS_ITSELF) as (shell, go), paused(holder):
         go()
         soon(lambda: shell.poll() is not None, 30)
         kinds = [{}, {"process_group": 0}, {"start_new_session": True}]
@@ -216,7 +273,7 @@ def a_write_that_a_close_has_overtaken_is_committed_before_done(cluster, a, b):
     sender, _receiver = socket.socketpair()
     socket.send_fds(sender, [b"!"], [out])
     os.fstat(out)
-    with stopped([holder]):
+    with paused(holder):
         ring.add(ring.WRITE, out, new, length=3), ring.enter(1, 0)
         time.sleep(0.3)
         (closing := threading.Thread(target=os.close, args=[out])).start()

@@ -95,12 +95,15 @@ def a_killed_child_does_not_end_its_parents_wait_for_room(cluster, a, b):
 def hears_nothing_from(cluster, a, b, call):
     """The rank is paused until the job has begun to exit, so the error comes too late for the thread that asked."""
     holder = cluster.status()["ranks"][0]["pid"]
+    wake = f"read go; while grep -q VmSize /proc/$PPID/status; do sleep 0.1; done; sleep 0.5; kill -CONT {holder}"
     program = f"""if 1:
-        import os, signal, subprocess, threading, time
-        subprocess.Popen(['sh', '-c', 'read go; sleep 1; kill -CONT {holder}'], stdin=(pipe := os.pipe())[0])
+        import glob, os, signal, subprocess, threading, time
+        subprocess.Popen(['sh', '-c', {wake!r}], cwd='/', stdin=(pipe := os.pipe())[0])
         file = os.open('output', os.O_WRONLY | os.O_CREAT)
         assert os.write(file, b'x' * {OUTPUT}) == {OUTPUT}
         os.kill({holder}, signal.SIGSTOP), os.write(pipe[1], b'\\n')
+        while not all(') T ' in open(it).read() for it in glob.glob('/proc/{holder}/task/*/stat')):
+            time.sleep(0.01)
         threading.Thread(target={call}, args=[file]).start()
         time.sleep(0.2), os._exit(0)"""
     return exit_waits_for_room(cluster, a, b, program)

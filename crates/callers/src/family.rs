@@ -55,12 +55,17 @@ pub fn children(pid: u32) -> Known<Vec<u32>> {
 
 /// Whether it can do nothing until its one child has ended.
 pub fn only_awaits_its_child(pid: u32) -> Known<bool> {
-    Ok(read(pid, "wchan")?.starts_with("do_wait") && threads(pid)?.len() == 1 && children(pid)?.len() == 1)
+    Ok(awaits_a_child(pid)? && threads(pid)?.len() == 1 && children(pid)?.len() == 1)
 }
 
 /// Whether it runs one thing at a time, or waits for a child as a shell does. One that has yet to go to sleep may.
 pub fn may_await_a_child(pid: u32) -> Known<bool> {
-    Ok(children(pid)?.len() == 1 || super::is_runnable(pid)? || read(pid, "wchan")?.starts_with("do_wait"))
+    Ok(children(pid)?.len() == 1 || super::is_runnable(pid)? || awaits_a_child(pid)?)
+}
+
+/// Whether its first thread sleeps until a child ends.
+pub fn awaits_a_child(pid: u32) -> Known<bool> {
+    Ok(read(pid, "wchan")?.starts_with("do_wait"))
 }
 
 /// Whether it has one thread, and no running child but among these.

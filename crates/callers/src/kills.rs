@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{Known, LOOK_AGAIN_AFTER, Unknown, read, read_aside};
 pub use crate::{
-    family::{may_await_a_child, runs_nothing_but, session_of},
+    family::{awaits_a_child, may_await_a_child, runs_nothing_but, session_of},
     states::{Fate, may_be_younger_than},
 };
 

@@ -438,6 +438,7 @@ impl Shared {
         reply: R,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
+        let mut is_killed = false;
         let errno = tokio::select! {
             biased;
             result = &mut work => {
@@ -449,9 +450,7 @@ impl Shared {
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
             () = self.client.until_stopped(), if R::IS_AWAITED => rankfs_fuse::Errno::EIO,
             fate = self.kills.until(pid, |fate| lets_go.contains(&fate)), if !lets_go.is_empty() => {
-                if fate == Fate::IsKilled && let Some(process) = self.jobs.process(pid, 0).id() {
-                    self.writers.note_let_go(process);
-                }
+                is_killed = fate == Fate::IsKilled;
                 R::IF_KILLED
             }
             // Nothing of it has been done yet, and its wait may last for hours.
@@ -462,6 +461,9 @@ impl Shared {
         };
         // First, because the job may be run again as soon as it has gone.
         drop(work);
+        if is_killed && let Some(process) = self.jobs.process(pid, 0).id() {
+            self.writers.note_let_go(process).await;
+        }
         self.client.outwait_changes_of(Thread(pid)).await;
         reply.fail(errno);
     }

@@ -9,13 +9,18 @@
 //!
 //! Strangers share a mount, and a leaver's rank may be down. So only the steps of [its own script](Script) wait.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rankfs_client::file::Files;
 use rankfs_fuse::{FileHandle, Opcode, Request};
 use rankfs_proto::{Caller, Errno, Handle, Ino};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::locks::jobs::Process;
 use crate::{
@@ -26,9 +31,17 @@ use crate::{
     serve::{Call, Result},
 };
 
+/// For the writers whose bytes a timer has committed.
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// A look at a killed process's ancestors can block, and must not keep it.
+const PATIENCE_WITH_ANCESTORS: Duration = Duration::from_millis(100);
+
 /// The processes that have written, and whose `close` has yet to be answered.
 #[derive(Default)]
-pub struct Writers(Mutex<FxHashMap<u32, Writer>>);
+pub struct Writers {
+    by_process: Mutex<FxHashMap<u32, Writer>>,
+    swept_at: Mutex<Option<Instant>>,
+}
 
 struct Writer {
     script: Arc<Script>,
@@ -51,6 +64,8 @@ struct Script {
     writer: Process,
     /// One for each in its lineage.
     sessions: Vec<Option<u32>>,
+    /// Those beyond its session that were asleep for a child when it was let go.
+    waiters: Mutex<Vec<u32>>,
 }
 
 /// A writer that may have left.
@@ -88,10 +103,10 @@ impl Writers {
 
     fn note(&self, process: &Process, file: Handle, opening: FileHandle, may_be_mapped: bool) {
         let (Some(id), at) = (process.id(), Instant::now()) else { return };
-        let mut writers = self.0.lock();
+        let mut writers = self.by_process.lock();
         let writer = writers.entry(id).or_insert_with(|| {
             let sessions = process.lineage().iter().map(|it| kills::session_of(it.id)).collect();
-            let script = Arc::new(Script { writer: process.clone(), sessions });
+            let script = Arc::new(Script { writer: process.clone(), sessions, waiters: Mutex::default() });
             Writer { script, files: FxHashMap::default(), has_left: false, last_at: at }
         });
         writer.last_at = at;
@@ -108,12 +123,36 @@ impl Writers {
         self.forget(file, |id, _| Some(id) == process);
     }
 
-    pub fn note_let_go(&self, process: u32) {
-        self.0.lock().entry(process).and_modify(|writer| writer.has_left = true);
+    /// Call it before the process goes, since only until then does its script show that it waits for it.
+    pub async fn note_let_go(&self, process: u32) {
+        let leave =
+            |writer: &mut Writer| (!mem::replace(&mut writer.has_left, true)).then(|| writer.script.clone());
+        let Some(script) = self.by_process.lock().get_mut(&process).and_then(leave) else { return };
+        let looking = callers::spawn_blocking(move || script.note_waiters());
+        callers::unless_stuck(PATIENCE_WITH_ANCESTORS, looking).await;
+    }
+
+    /// A process may keep a file open for days after its last write, and each step would ask about it.
+    fn sweep_if_due(&self, files: &Files) {
+        let began = Instant::now();
+        {
+            let mut swept_at = self.swept_at.lock();
+            if swept_at.is_some_and(|at| began < at + SWEEP_EVERY) {
+                return;
+            }
+            *swept_at = Some(began);
+        }
+        let mut committed: FxHashSet<_> =
+            self.by_process.lock().values().flat_map(|it| it.files.keys().copied()).collect();
+        committed.retain(|&file| !files.has_uncommitted_writes(file));
+        self.by_process.lock().retain(|_, writer| {
+            writer.files.retain(|file, it| it.may_be_mapped || it.at >= began || !committed.contains(file));
+            !writer.files.is_empty()
+        });
     }
 
     pub fn note_release(&self, file: Ino, opening: FileHandle) {
-        for writer in self.0.lock().values_mut() {
+        for writer in self.by_process.lock().values_mut() {
             writer.has_left |=
                 writer.files.get(&file).is_some_and(|it| it.opening == opening && !it.may_be_mapped);
         }
@@ -122,7 +161,7 @@ impl Writers {
     }
 
     fn forget(&self, file: Ino, is_meant: impl Fn(u32, &Written) -> bool) {
-        self.0.lock().retain(|&id, writer| {
+        self.by_process.lock().retain(|&id, writer| {
             if writer.files.get(&file).is_some_and(|written| is_meant(id, written)) {
                 writer.files.remove(&file);
             }
@@ -134,16 +173,19 @@ impl Writers {
 impl Call {
     /// Whom a step may have to wait for. Every step asks, so this reads nothing from `/proc`. `goes_on_in` is the file of a write.
     pub fn suspects(&self, goes_on_in: Option<Ino>) -> Vec<Suspect> {
-        if self.mount.writers.0.lock().is_empty() {
+        if self.mount.writers.by_process.lock().is_empty() {
             return Vec::new();
         }
-        let (caller, writers) = (self.process(), self.mount.writers.0.lock());
+        self.mount.writers.sweep_if_due(&self.mount.files);
+        let (caller, writers) = (self.process(), self.mount.writers.by_process.lock());
         let own = caller.id().and_then(|id| writers.get(&id));
         let was_writing = own.zip(goes_on_in).is_some_and(|(own, file)| own.files.contains_key(&file));
         // A script goes on once the child that it started has ended, which may be before the writer below that has.
-        let may_have_ended = |writer: &Process| {
-            let mut branch = writer.lineage().iter().take_while(|it| !caller.has_in_lineage(it.id));
-            (!was_writing || writer.descends_from(&caller)) && branch.any(|it| !callers::exists(it.id))
+        let mut have_ended = FxHashMap::default();
+        let mut may_have_ended = |writer: &Process| {
+            let child = writer.lineage().iter().take_while(|it| !caller.has_in_lineage(it.id)).last();
+            (!was_writing || writer.descends_from(&caller))
+                && child.is_some_and(|it| *have_ended.entry(it.id).or_insert_with(|| !callers::exists(it.id)))
         };
         let suspects = writers.iter().filter(|(_, it)| it.has_left || may_have_ended(&it.script.writer));
         suspects
@@ -169,7 +211,7 @@ impl Call {
         let (writers, began) = (&self.mount.writers, Instant::now());
         let files_of =
             |writer: &Writer| writer.files.values().map(|it| (it.file, it.may_be_mapped)).collect::<Vec<_>>();
-        let mut files = writers.0.lock().get(&suspect.id).map(files_of).unwrap_or_default();
+        let mut files = writers.by_process.lock().get(&suspect.id).map(files_of).unwrap_or_default();
         let is_committed =
             |it: &mut (Handle, bool)| !it.1 && !self.mount.files.has_uncommitted_writes(it.0.ino);
         for (file, _) in files.extract_if(.., is_committed) {
@@ -222,6 +264,13 @@ impl Call {
 }
 
 impl Script {
+    fn note_waiters(&self) {
+        let parents = self.writer.lineage().iter().skip(1).zip(self.sessions.windows(2));
+        let beyond = parents.filter(|(_, sessions)| sessions[0] != sessions[1]).map(|(parent, _)| parent.id);
+        let waiters = beyond.take_while(|&parent| kills::awaits_a_child(parent) == Ok(true)).collect();
+        *self.waiters.lock() = waiters;
+    }
+
     /// How far above the writer and above the caller their nearest common process group is.
     fn place_of(&self, caller: &Process) -> Option<(usize, usize)> {
         caller.lineage().iter().enumerate().find_map(|(height, own)| {
@@ -236,15 +285,18 @@ impl Script {
         let (writers, callers) = (self.writer.lineage(), caller.lineage());
         let both: Vec<_> = writers.iter().chain(callers).map(|it| it.id).collect();
         for height in 0..above_writer {
-            let (own, parents) = (self.sessions[height], self.sessions[height + 1]);
-            if own != parents && !kills::runs_nothing_but(writers[height + 1].id, &both)? {
+            let parent = writers[height + 1].id;
+            let is_its_step =
+                self.sessions[height] == self.sessions[height + 1] || self.waiters.lock().contains(&parent);
+            if !is_its_step && !kills::runs_nothing_but(parent, &both)? {
                 return Ok(false);
             }
         }
         for pair in callers[..=above_caller].windows(2).filter(|pair| pair[0].group != pair[1].group) {
             let (child, parent) = (pair[0].id, pair[1].id);
             let is_run_as_a_step = if kills::session_of(child) == kills::session_of(parent) {
-                kills::may_await_a_child(parent)?
+                // A scheduler would have given the writer a group too.
+                above_writer == 0 || kills::may_await_a_child(parent)?
             } else {
                 kills::runs_nothing_but(parent, &both)?
             };
