@@ -8,7 +8,7 @@ State: open
 
 **Cause.** The job goes before its write-backs end. A rerun's commit is let past a write-back that is slow, and that then lands on top.
 
-**Mend.** It is only narrower. If every opener of the file has gone, a change waits 0.5 s for its write-backs before it passes, and not 20 ms. The tester's script with a monitor, whose job stores to 1 MiB, then passed in one run of six rounds.
+**Mend.** It is only narrower. If every opener of the file has gone, and nobody has read a page since that was noticed, a change waits 0.5 s for its write-backs before it passes, and not 20 ms. The tester's script with a monitor, whose job stores to 1 MiB, then passed in one run of six rounds.
 Making those write-backs late, as [B1600](bug-B1600-a-killed-jobs-stores-cover-its-rerun.md) does, was rejected on paper. Nothing shows whether a living process still has the mapping, and a late write is hidden by the whole span of another node's dense stores, so living jobs would lose bytes.
 A mend to try: once the opener has gone, search for a living mapper. If there is none, fix the version that was last seen, write the file back beneath that, and then forget it.
 

@@ -6,9 +6,12 @@ import multiprocessing
 import os
 import signal
 import subprocess
+import threading
+import time
 from pathlib import Path
 
-from library.rig import case, create, staged
+from library.processes import start
+from library.rig import MIB, case, create, staged
 from library.waiting import soon
 
 PLACE = slice(100, 103)
@@ -52,3 +55,29 @@ def a_killed_write_to_a_mapped_page_does_not_land_after_its_lock_has_gone(cluste
     mapping.flush()
     then = (b / "table").read_bytes()[PLACE]
     return first == then, f"the lock's next holder read {first}, and after another job's store elsewhere {then}"
+
+
+@case("B2701")
+def a_strangers_kill_drops_no_page_that_a_device_is_filling(cluster, a, b):
+    """A thread that has ended has written the page before those, so the kernel might have gone on to them."""
+
+    def be_killed_with_a_lock():
+        may_begin.wait()
+        fcntl.flock(create(a / "lock"), fcntl.LOCK_EX)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    may_begin = multiprocessing.Event()
+    stranger = start(be_killed_with_a_lock)
+    size, device = MIB // 4, cluster.mount("device")
+    (b / "input").write_bytes(b"i" * size), (b / "output").write_bytes(bytes(4096 + size))
+    source, output = os.open(device / "input", os.O_RDONLY | os.O_DIRECT), create(a / "output")
+    (writing := threading.Thread(target=os.pwrite, args=(output, b"h" * 4096, 0))).start(), writing.join()
+    mapping = mmap.mmap(output, size, offset=4096)
+    cluster.mounts[device].send_signal(signal.SIGSTOP)
+    (reading := threading.Thread(target=os.preadv, args=(source, [mapping], 0))).start()
+    time.sleep(1), may_begin.set(), stranger.join(60)
+    fcntl.flock(create(b / "lock"), fcntl.LOCK_EX)
+    cluster.mounts[device].send_signal(signal.SIGCONT)
+    reading.join(), mapping.flush()
+    lost = size - (b / "output").read_bytes().count(b"i")
+    return not lost, f"{lost} bytes were lost"

@@ -86,7 +86,7 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
             }
             // Whoever has the turn may be answering other recalls, which wait for this one.
             pages.change(|state| state.lease.recalls_heard += 1);
-            tokio::spawn(pages.clone().follow_size_until_quiet());
+            tokio::spawn(pages.clone().follow_size_without_a_lease());
             let turn = pages.turn().await;
             if pages.with(|state| state.readers == 0 && !state.lease.guards_appends) {
                 pages.release(&turn, file);

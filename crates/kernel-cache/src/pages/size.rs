@@ -30,8 +30,6 @@ use crate::{callers, helper::UNHEEDED};
 pub(super) const NOBODY: u32 = u32::MAX;
 const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
-/// Taking the lease again costs the file's next writer a recall.
-const QUIET_LOOKS: u32 = 30;
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
 const LONGEST_LOOK: Duration = Duration::from_millis(100);
 const LOOKS_AT_A_TOUCH: u32 = 20;
@@ -348,28 +346,22 @@ impl Pages {
     }
 
     /// For a file that another node has changed. `copy_file_range` and a mapping end at the kernel's size with no request, and no further
-    /// change is told to a node without the lease. So the size is followed until the file is quiet, and the lease is then taken again.
-    pub(super) async fn follow_size_until_quiet(self) {
+    /// change is told to a node without the lease. So the size is followed until a reader takes that again. If the mount took it, a silent node would hold
+    /// up the next change for a file that it is not using.
+    pub(super) async fn follow_size_without_a_lease(self) {
         let is_wanted = |state: &mut State| state.readers > state.direct_readers;
         if !self.with(|state| is_wanted(state) && !std::mem::replace(&mut state.size.is_followed, true)) {
             return;
         }
-        let (mut last_size, mut quiet_looks) = (None, 0);
         loop {
             tokio::time::sleep(FOLLOW_EVERY).await;
             let (Ok(file), true) = (self.handle(), self.with(is_wanted)) else { break };
-            if quiet_looks >= QUIET_LOOKS && self.lease().await.is_err() {
-                break;
-            }
-            let has_lease = || self.cache.client.has_page_lease(file.ino);
-            let (was_told_of_all, heard) = (has_lease(), self.with(|state| state.lease.recalls_heard));
+            let heard = self.with(|state| state.lease.recalls_heard);
+            let has_lease = self.cache.client.has_page_lease(file.ino);
             let Ok(seen) = self.look_at_size().await else { break };
             self.show_seen(NOBODY, seen).await;
-            quiet_looks = if last_size.replace(seen.size) == Some(seen.size) { quiet_looks + 1 } else { 0 };
-            // A rank that has no room for the lease never gives it.
-            let is_done = was_told_of_all || quiet_looks > QUIET_LOOKS;
             let ends = |state: &mut State| {
-                state.size.is_followed = !is_done || state.lease.recalls_heard != heard;
+                state.size.is_followed = !has_lease || state.lease.recalls_heard != heard;
                 !state.size.is_followed
             };
             if self.with(ends) {
@@ -377,7 +369,6 @@ impl Pages {
             }
         }
         self.with(|state| state.size.is_followed = false);
-        self.release_lease_when_idle();
     }
 
     /// For a fill that ends here. Waits until the kernel's size is no larger, or the file is.

@@ -28,7 +28,7 @@ use super::{
     Guard, Kernel, Pages, Result, State,
     flushes::WriteBacks,
     originals::Trickle,
-    sweeps::{ALL, overlap, page_bytes, whole_pages},
+    sweeps::{overlap, page_bytes, whole_pages},
     unconfirmed::Unconfirmed,
 };
 
@@ -69,6 +69,9 @@ pub(super) struct Writes {
     /// The latest processes that have opened the file to store to it.
     #[serde(skip)]
     openers: Vec<u32>,
+    /// How many fills there had been when those were first found to have gone. A later one shows that somebody still uses the pages.
+    #[serde(skip)]
+    fills_when_left: Option<u64>,
     #[serde(skip)]
     slow_write_backs: u32,
     #[serde(skip)]
@@ -281,7 +284,11 @@ impl Pages {
         };
         // Then the stores may be those of a killed job whose mappings somebody has kept alive, and the change its rerun's.
         let openers = self.with(|state| state.writes.openers.clone());
-        let have_all_gone = !openers.is_empty() && !openers.into_iter().any(crate::callers::exists);
+        let have_all_gone = !openers.is_empty()
+            && !openers.into_iter().any(crate::callers::exists)
+            && self.with(|state| {
+                *state.writes.fills_when_left.get_or_insert(state.fills.served) == state.fills.served
+            });
         tokio::select! {
             () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs), if !have_all_gone => {}
             () = has_stores_in_a_truncation => {}
@@ -300,13 +307,8 @@ impl Pages {
 
 impl Kernel {
     pub fn note_look_before_a_write(&self, id: INodeNo, thread: u32) {
-        self.inodes.with(id, |known| {
-            let State { writes, cached_writers, .. } = &mut known.pages;
-            writes.filled_since_look = Some((thread, None));
-            if *cached_writers > 0 {
-                writes.unconfirmed.note(thread, ALL);
-            }
-        });
+        self.inodes.with(id, |known| known.pages.writes.filled_since_look = Some((thread, None)));
+        self.note_unconfirmed_write(id, thread);
     }
 
     /// The thread's request has come, whatever it was for.
@@ -320,6 +322,7 @@ impl Writes {
         self.openers.retain(|&other| Some(other) != process);
         self.openers.drain(..self.openers.len().saturating_sub(OPENERS_KEPT));
         self.openers.extend(process);
+        self.fills_when_left = None;
     }
 
     pub fn is_in_cache(&self) -> bool {

@@ -456,7 +456,7 @@ impl Call {
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
         self.pages(open.id).note_close(self.pid);
-        self.sweep_killed_writes(&open);
+        let has_looked = self.sweep_killed_writes(&open);
         // If the caller is killed, its unlock and its flush must have begun, whatever the appends wait for.
         let flushing = async {
             let mut settling = pin!(self.settle_appends(&open));
@@ -475,6 +475,9 @@ impl Call {
         );
         if open.access.write {
             open.file.outwait_passed_pages().await;
+        }
+        if let Some(has_looked) = has_looked {
+            _ = has_looked.await;
         }
         // Any other closer is a child that has only inherited the descriptor.
         if flushed.is_ok()

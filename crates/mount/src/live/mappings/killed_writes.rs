@@ -2,10 +2,11 @@
 //!
 //! The kernel copies such a write into its pages first, and takes the request back at the kill. In a mapped page the bytes stay, and its
 //! next write-back would commit them, long after their lock has passed on. So when a dying process closes that file, or one that it
-//! has locked, those pages are swept. That commits the bytes or drops them, and its job's locks wait for it.
+//! has locked, the pages of its own such writes are swept. That commits the bytes or drops them, and its job's locks wait for it.
 
 use futures::future::{BoxFuture, FutureExt, Shared, join_all};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::{
     callers::kills::Fate,
@@ -29,37 +30,34 @@ impl KilledWrites {
 
 impl Call {
     /// For a `close`, before it ends any lock. An exit closes its files in any order.
-    pub(in crate::live) fn sweep_killed_writes(&self, open: &OpenFile) {
+    ///
+    /// The `close` must await the result, which is brief. Otherwise a process that has merely exited since would count as killed.
+    pub(in crate::live) fn sweep_killed_writes(&self, open: &OpenFile) -> Option<oneshot::Receiver<()>> {
         let (mount, closer) = (&self.mount, self.pid);
         let is_locked = !mount.jobs.tenures(open.file.handle().ino, |_| true).is_empty();
-        let files = match (is_locked, open.may_store()) {
+        let mut files = match (is_locked, open.may_store()) {
             (true, _) => mount.kernel.mappable_files_with_pages(),
             (false, true) => vec![open.id],
-            (false, false) => return,
+            (false, false) => return None,
         };
-        let writers = |id| self.pages(id).unconfirmed_writers().into_iter().map(move |thread| (id, thread));
-        let writes: Vec<_> = files.into_iter().flat_map(writers).collect();
-        if writes.is_empty() {
-            return;
+        let process = self.process();
+        let id = process.id()?;
+        files.retain(|&file| self.pages(file).has_unconfirmed_writes_of(id));
+        if files.is_empty() {
+            return None;
         }
-        let call = self.clone();
+        let (call, (tell, has_looked)) = (self.clone(), oneshot::channel());
         let sweeping = Chore::spawn(async move {
-            let call = &call;
-            let is_ended = async |thread| {
-                let fate = call.mount.kills.fate(thread).await;
-                fate.map_or(true, |fate| fate.is_dying() || fate == Fate::HasGone)
-            };
-            if is_ended(closer).await {
-                let sweep = |(id, thread)| async move {
-                    if is_ended(thread).await {
-                        call.pages(id).sweep_unconfirmed_write(thread).await;
-                    }
-                };
-                join_all(writes.into_iter().map(sweep)).await;
+            let fate = call.mount.kills.fate(closer).await;
+            _ = tell.send(());
+            if fate.map_or(true, |fate| fate.is_dying() || fate == Fate::HasGone) {
+                let pages: Vec<_> = files.into_iter().map(|file| call.pages(file)).collect();
+                join_all(pages.iter().map(|pages| pages.sweep_unconfirmed_writes_of(id))).await;
             }
         });
         let mut sweeps = mount.killed_writes.0.lock();
         sweeps.retain(|(_, sweep)| sweep.clone().now_or_never().is_none());
-        sweeps.push((self.process(), sweeping.map(drop).boxed().shared()));
+        sweeps.push((process, sweeping.map(drop).boxed().shared()));
+        Some(has_looked)
     }
 }
