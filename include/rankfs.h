@@ -71,6 +71,7 @@ int rankfs_mkdirs(struct rankfs *fs, const char *path, uint32_t mode);
 int rankfs_rmdir(struct rankfs *fs, const char *path);
 int rankfs_unlink(struct rankfs *fs, const char *path);
 int rankfs_rename(struct rankfs *fs, const char *from, const char *to);
+/* Paths obey fs.protected_hardlinks, fs.protected_symlinks and fs.protected_regular, as they were at rankfs_connect. */
 int rankfs_link(struct rankfs *fs, const char *existing, const char *path);
 int rankfs_symlink(struct rankfs *fs, const char *target, const char *path);
 int64_t rankfs_readlink(struct rankfs *fs, const char *path, char *buffer, size_t size);

@@ -1,6 +1,6 @@
 # C1419. A container loses a bound file's other hard link, or waits for its rank
 
-State: mended
+State: mended, but for a wrong refusal that guards against a loss
 
 **Found by.** A model that attacked the mends.
 
@@ -19,3 +19,5 @@ State: mended
 **What is left.** A container is again refused a file's other names once the bound one has been removed. Sparing those let it write after a rename ([H1702](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md)), so that was undone. Removing the bound name leaves the same rows as renaming it and removing the other, so the mount cannot tell. `a_container_keeps_a_bound_files_other_name_once_the_bound_one_is_removed` is expected to fail.
 
 **The rest has ended.** A file with several names gets no refusal ([487](487-refusing-what-cannot-be-kept.md)), and that case passes. The price is in H1415.
+
+**It is back, by choice** ([691](691-no-answer-detaches-a-mount.md)). Sparing those names let a container write its read-only input after a rename and a removal, which loses data. So they are refused if this node has not looked them all up, and the case is expected to fail again.

@@ -28,3 +28,5 @@ Mounts are still detached if their namespace has no process in the mount's `/pro
 **Since [488](488-a-mount-sees-its-callers-or-does-not-start.md)** no live mount serves a caller that it cannot see or trace, and the kernel always checks permissions. What is said above of such mounts has ended, and their cases have gone.
 
 **The proof was checked again** in [489](489-checking-the-proofs-about-names.md). The rest stays listed, with its case, and gets no further mend.
+
+**Since [691](691-no-answer-detaches-a-mount.md)** the mounts stay after the 30 s too, and when the old parent is removed ([H3205](bug-H3205-other-answers-detach-mounts.md)). The EINTR is left.

@@ -27,3 +27,5 @@ State: partly mended
 **The refusal is back for that file,** if it has no fewer names than before, and so has been renamed. The container then cannot write by its other names either, which loses nothing. `bec01b4e` refused those too. That case passes as `a_bound_file_with_a_name_that_its_node_has_not_seen_stays_read_only`.
 
 **What is left** is a rename together with the removal of an unseen name. That leaves the same rows as a removal of the bound name, after which the others must stay writable ([C1419](bug-C1419-a-container-loses-a-files-other-name.md)). `so_does_one_that_loses_that_name_too` is expected to fail.
+
+**Since [691](691-no-answer-detaches-a-mount.md)** both are refused, since a wrong refusal loses nothing. That case passes, and C1419's is expected to fail in its place.

@@ -1,15 +1,19 @@
 """A container keeps its binds whatever other users and nodes do, and however busy its own node is."""
 
 import fcntl
+import multiprocessing
 import os
 import time
+from pathlib import Path
 
 from library.busy import neighbours
 from library.commands import must
 from library.mounts import mount_with
 from library.namespaces import apart
+from library.processes import start
 from library.rig import case
 from library.syscalls import bind, outcome
+from library.trips import trips
 from library.users import OWNER, result_of, shell
 
 ROUNDS = 5
@@ -128,3 +132,60 @@ def a_bind_follows_its_directory_back_to_where_the_kernel_has_an_older_entry(_cl
     guard(a / "other/job/input"), os.rename(b / "other/job", b / "job")
     seen = outcome((a / "job/input").write_text, "spoilt")
     return seen == "EROFS", seen
+
+
+def at_once(*works):
+    """Each runs in a process of its own."""
+    together = multiprocessing.Barrier(len(works))
+    for process in [start(lambda work=work: (together.wait(), outcome(work))) for work in works]:
+        process.join()
+
+
+def repeated(call, *arguments):
+    """The first uses of an old name may be interrupted."""
+    outcomes = (outcome(call, *arguments) for _ in range(10))
+    return next((it for it in outcomes if it != "EINTR"), "EINTR")
+
+
+@case("H3215")
+def a_bind_survives_a_swap_that_two_jobs_meet_at_once(_cluster, a, b):
+    """The race was lost about once in three rounds."""
+
+    def work(one, two):
+        guard(a / one / "input")
+        jobs = [os.open(a / name, os.O_PATH) for name in (one, two)]
+        shell(b, f"mv {one} spare; mv {two} {one}; mv spare {two}")
+        at_once(*(lambda job=job: os.stat("input", dir_fd=job) for job in jobs))
+        return outcome(lambda: os.mkdir("input/spoilt", dir_fd=jobs[0]))
+
+    shell(b, "for n in $(seq 20); do mkdir -p {one,two}$n/input; done")
+    with neighbours(a, a / "apart"):
+        seen = {apart(work, f"one{number}", f"two{number}") for number in range(1, 21)}
+    return seen == {"EROFS"}, seen
+
+
+@case("C3203")
+def a_directory_with_a_bind_is_found_by_a_name_that_another_has_left(_cluster, a, b):
+    def work(here, there):
+        guard(here / "running/job/input"), guard(here / "queued/input")
+        shell(there, "mv running/job done; mv queued running/job")
+        return repeated(os.listdir, here / "running/job/input")
+
+    shell(b, f"for n in $(seq {ROUNDS}); do mkdir -p $n/{{running/job/input,queued/input/next}}; done")
+    with neighbours(None, a / "apart"):
+        seen = [apart(work, a / str(number + 1), b / str(number + 1)) for number in range(ROUNDS)]
+    return seen == [["next"]] * ROUNDS, seen
+
+
+@case("C3216")
+def a_directory_with_a_bind_can_take_its_parents_name(_cluster, a, b):
+    shell(b, "mkdir -p run/job/input old; echo top > note")
+
+    def work():
+        enter_and_guard(a / "run/job"), shell(b, "mv run/job spare; mv run old/; mv spare run")
+        before = trips(a)
+        at_once(*[Path("../note").read_text] * 3)
+        return repeated(Path("../note").read_text), outcome(os.mkdir, "input/spoilt"), trips(a) - before
+
+    note, refusal, count = apart(work)
+    return (note, refusal) == ("top\n", "EROFS") and count < 300, (note, refusal, count)

@@ -9,9 +9,12 @@ import time
 
 from library.mounts import mount_with_options as mount_with
 from library.mounts import stopped
+from library.namespaces import apart
 from library.processes import start
 from library.rig import become, case, fails
+from library.syscalls import bind, outcome
 from library.trips import DEEP, STRANGER, lend, trips_of_a_stat
+from library.users import result_of
 
 
 @case("C441")
@@ -196,3 +199,21 @@ def readers_see_every_change_through_random_stops(cluster, a, b):
         other.kill()
     is_well = are_alive and looks.value > 0 and not old.value
     return is_well, f"{old.value} old answers in {looks.value}; no call failed: {are_alive}"
+
+
+@case("H3214")
+def a_detached_mounts_recall_keeps_a_bind(cluster, a, b):
+    """It can fail only on a kernel that has no notice which spares the entry."""
+    (b / DEEP).mkdir(parents=True)
+
+    def work():
+        bind(a / DEEP, a / DEEP, "-o", "ro"), os.chdir(a / "one/two")
+        parent = os.open(a / "one", os.O_PATH)
+        lend(a)
+        subprocess.run(["nsenter", "-m", "-t", str(os.getppid()), "umount", "-l", a], check=True)
+        os.rename(b / "one/two", b / "moved")
+        result_of(0, os.stat, f"/proc/self/fd/{parent}/other", patience=8)
+        return outcome(os.mkdir, "three/four/five/spoilt")
+
+    seen = apart(work)
+    return seen == "EROFS", seen

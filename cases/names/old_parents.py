@@ -1,12 +1,15 @@
 """`..` of a directory that another node has moved never leads to its old parent."""
 
 import os
+import signal
+import time
 from pathlib import Path
 
 from library.busy import neighbours
-from library.mounts import mount_with
+from library.mounts import mount_with, stopped
 from library.namespaces import apart
-from library.rig import case, descend
+from library.processes import end, start
+from library.rig import await_inodes, case, descend, staged
 from library.syscalls import outcome
 from library.users import shell
 
@@ -23,7 +26,7 @@ def write_by_descriptor(path):
 
 
 def climbs():
-    return [write_by("../summary"), write_by("link"), write_by("up/summary"), write_by_descriptor("..")]
+    return [write_by("../summary"), write_by("link"), write_by("up/summary"), *map(write_by_descriptor, ["..", "up"])]
 
 
 def make_job(folder):
@@ -97,3 +100,42 @@ def dot_dot_still_leads_up_from_a_directory_that_its_own_node_has_removed(_clust
 
     seen = [apart(work, "one", "rmdir one"), apart(work, "two", "mkdir new; mv -T new two")]
     return seen == [(4, 4)] * 2, seen
+
+
+@case("C3202")
+def so_it_does_from_one_that_another_node_has_removed_in_place(cluster, a, b):
+    """Also once it has been purged."""
+    shell(b, "mkdir job other; touch summary; sync ."), await_inodes(cluster, 4)
+
+    def work():
+        os.chdir(a / "job"), (a / "other").stat(), shell(b, "rmdir job other")
+        await_inodes(cluster, 2)
+        return write_by("../summary"), write_by_descriptor("..")
+
+    seen = apart(work)
+    return seen == (4, 4), seen
+
+
+@case("C3217")
+def a_move_beside_a_stuck_change_holds_up_no_other_job_for_long(cluster, a, b):
+    """A removal waits, with the old parent's lock, behind a truncation of a file that a silent node has open."""
+    shell(b, "mkdir job done other; touch job/own other/input; head -c 4096 /dev/zero > db; sync . db")
+    job, third = os.open(a / "job", os.O_PATH), cluster.mount("third")
+    (a / "other/input").stat(), (a / "done").stat(), os.rename(b / "job", b / "done/job")
+    reader = start(lambda: (os.pread(os.open(third / "db", os.O_RDWR), 10, 0), signal.pause()))
+    time.sleep(1)
+
+    def climb():
+        while True:
+            outcome(lambda: os.stat("../job", dir_fd=job))
+
+    with stopped(cluster, third):
+        time.sleep(2), start(outcome, os.truncate, a / "db", 0), time.sleep(1)
+        remover = start(outcome, os.unlink, a / "db")
+        time.sleep(1), staged(remover.is_alive(), "the removal does not wait")
+        climber, bystanders = start(climb), []
+        for number in range(12):
+            bystanders.append(start(outcome, (a / f"other/{number}").touch)), time.sleep(0.5)
+        waiting = sum(bystander.is_alive() for bystander in bystanders[:4])
+        staged(remover.is_alive(), "the removal has not waited for long enough"), end(climber, reader)
+    return not waiting, f"{waiting} of the first four bystanders have waited for over 4 s"

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from library.processes import start
-from library.rig import become, case, expected_to_fail
+from library.rig import become, case
 from library.rights import FRIEND, STRANGER, by
 
 
@@ -82,7 +82,6 @@ def a_quiet_directorys_new_mode_counts_where_the_helper_cannot_get(cluster, a, b
 
 
 @case("C2521")
-@expected_to_fail
 def so_does_a_busy_ones(cluster, a, b):
     return wrong_answers(*cover(a, b), 0o755)
 

@@ -11,7 +11,10 @@ use std::{
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::mount_points::{processes, unless_gone};
+use crate::{
+    files,
+    mount_points::{processes, unless_gone},
+};
 
 /// All threads' working and root directories, and whatever is [held by its path](held_by_path).
 pub fn unopened_directories(device: &str) -> io::Result<FxHashSet<u64>> {
@@ -39,6 +42,13 @@ pub fn held_by_path(device: &str) -> io::Result<FxHashSet<u64>> {
         );
     }
     Ok(found)
+}
+
+/// A link in `/proc` by which the thread holds the inode with that number: its working directory, its root or a descriptor.
+pub fn link_to(thread: u32, device: &str, number: u64) -> Option<PathBuf> {
+    let descriptors = entries(&files::path(thread, "fd")).unwrap_or_default();
+    let mut links = ["cwd", "root"].map(|link| files::path(thread, link)).into_iter().chain(descriptors);
+    links.find(|link| number_on(device, link) == Some(number))
 }
 
 /// The inode number at a path, if it is on that device. The inode's file system is asked nothing.

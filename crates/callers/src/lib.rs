@@ -39,7 +39,7 @@ use self::files::{field, numbers_in, path, read, read_aside};
 pub use self::{
     calls::{SystemCall, waiting_call},
     checks::{Check, overrides_every_mode},
-    directories::{held_by_path, number_on, unopened_directories},
+    directories::{held_by_path, link_to, number_on, unopened_directories},
     family::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
         living_thread, mappings_of_program, only_awaits_its_child, open_files, threads, uses_of,

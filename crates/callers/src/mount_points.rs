@@ -123,6 +123,12 @@ impl MountPoints {
     }
 }
 
+/// Also if the search has failed.
+pub fn may_have_any_below(points: Option<&[Point]>, paths: &[PathBuf]) -> bool {
+    points
+        .is_none_or(|points| points.iter().any(|point| paths.iter().any(|path| point.path.starts_with(path))))
+}
+
 fn search(device: &str) -> io::Result<Arc<[Point]>> {
     let points_of = |(namespace, table): (Namespace, Vec<u8>)| {
         let namespace = Arc::new(namespace);

@@ -44,6 +44,16 @@ const OLDER_PASSING: &[c_long] = &[
 #[cfg(not(target_arch = "x86_64"))]
 const OLDER_PASSING: &[c_long] = &[];
 
+#[rustfmt::skip]
+const LOOKING: &[c_long] = &[
+    SYS_newfstatat, SYS_statx, SYS_readlinkat, SYS_execve, SYS_execveat, SYS_statfs, SYS_getxattr, SYS_lgetxattr,
+    SYS_listxattr, SYS_llistxattr, SYS_faccessat, SYS_faccessat2, SYS_chdir,
+];
+#[cfg(target_arch = "x86_64")]
+const OLDER_LOOKING: &[c_long] = &[SYS_stat, SYS_lstat, SYS_readlink, SYS_access];
+#[cfg(not(target_arch = "x86_64"))]
+const OLDER_LOOKING: &[c_long] = &[];
+
 /// They return no attributes, so the kernel asks for a directory's only to check it.
 #[rustfmt::skip]
 const BLIND: &[c_long] = &[
@@ -140,6 +150,15 @@ impl Glance {
     /// Whether its call surely shows nobody the attributes of a directory. That does not hold under an overlay, which copies them.
     pub fn shows_no_attributes(&self) -> bool {
         self.call().is_some_and(|call| call.is_any(BLIND) || call.is_any(OLDER_BLIND))
+    }
+
+    /// Whether its call surely changes no directory, and so takes no directory's lock for itself alone.
+    pub fn only_looks(&self) -> bool {
+        self.call().is_some_and(|call| {
+            call.is_any(LOOKING)
+                || call.is_any(OLDER_LOOKING)
+                || call.open_flags().is_some_and(|flags| flags & O_CREAT == 0)
+        })
     }
 
     /// Whether it is in a `statx` that shows the times or the link count as the kernel has them, with no request for them.

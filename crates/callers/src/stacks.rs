@@ -74,6 +74,11 @@ impl Stack {
         self.is_in_any(&["rename", "_linkat", "symlinkat", "unlink", "mkdir", "mknod", "rmdir"])
     }
 
+    /// It is on its way to what it opens with `O_PATH`, or with `O_TMPFILE`.
+    pub fn opens_only_a_path(&self) -> bool {
+        self.walks() && self.0.contains("path_openat") && self.0.contains("path_lookupat")
+    }
+
     pub fn is_locked_for_rename(&self) -> bool {
         self.0.contains("rename") && !self.is_in_any(&["link_path_walk", "path_parentat"])
     }

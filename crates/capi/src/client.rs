@@ -7,7 +7,9 @@ use std::{
     os::unix::ffi::OsStrExt,
 };
 
-use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
+use rankfs_client::{
+    Client, ConnectError, Options, Paths, current_user, file::Files, protections::Protections,
+};
 use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 
@@ -95,7 +97,10 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         // All that goes through one client is one job's.
         let process = std::process::id();
         let caller = Caller { process_group: Some(process), ..current_user() };
-        let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
+        let (files, paths) = (
+            Files::new(client.clone()),
+            Mutex::new(client.paths(caller.clone()).with(Protections::of_this_machine())),
+        );
         let (descriptors, _listing) = (Descriptors::default(), Listing::new(&client, &files));
         Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process, _listing })))
     })

@@ -13,7 +13,7 @@ use rankfs_client::{
 };
 use rankfs_net::locks::Mutex;
 use rankfs_proto::{
-    Attr, Errno, Kind,
+    Attr, Errno, Handle, Kind,
     lock::{FileLock, LockFamily, LockMode},
 };
 use slab::Slab;
@@ -173,8 +173,19 @@ async fn create_file(mut paths: Paths, files: &Files, path: &[u8], flags: i32, m
         if path.ends_with(b"/") || is_dots {
             return Err(Errno::IsDirectory.into());
         }
-        match files.create(paths.caller(), (dir, name), mode, access, flags & libc::O_EXCL != 0).await {
+        // There a file that has the name is looked at before it is opened, and so perhaps emptied.
+        let is_guarded = flags & libc::O_EXCL == 0 && paths.guards_creation_in(dir).await?;
+        match files
+            .create(paths.caller(), (dir, name), mode, access, flags & libc::O_EXCL != 0 || is_guarded)
+            .await
+        {
             Err(Errno::Again) => {}
+            Err(Errno::Exists) if is_guarded => {
+                match open_unless_planted(&paths, files, (dir, name), access).await {
+                    Err(Errno::Again | Errno::NotFound | Errno::Stale) => {}
+                    opened => return Ok(opened?),
+                }
+            }
             created => return Ok(created.map_err(gone_if_stale)?.0),
         }
         let target = async {
@@ -182,7 +193,10 @@ async fn create_file(mut paths: Paths, files: &Files, path: &[u8], flags: i32, m
             match entry.kind {
                 Kind::File | Kind::Directory => Err(Errno::Again),
                 Kind::Symlink if flags & libc::O_NOFOLLOW != 0 => Err(Errno::Loop),
-                Kind::Symlink => Ok(paths.client().readlink(paths.caller(), entry.handle).await?),
+                Kind::Symlink => {
+                    paths.check_following(dir, entry.handle).await?;
+                    Ok(paths.client().readlink(paths.caller(), entry.handle).await?)
+                }
                 _ => Err(Errno::Unsupported),
             }
         };
@@ -193,6 +207,22 @@ async fn create_file(mut paths: Paths, files: &Files, path: &[u8], flags: i32, m
         }
     }
     Err(Errno::Loop.into())
+}
+
+/// `Again` if the name is neither a file's nor a directory's.
+async fn open_unless_planted(
+    paths: &Paths,
+    files: &Files,
+    (dir, name): (Handle, &[u8]),
+    access: Access,
+) -> rankfs_client::file::Result<File> {
+    let entry = paths.client().step(paths.caller(), dir, name).await?.entry;
+    match entry.kind {
+        Kind::File => paths.check_planted(dir, entry.handle).await?,
+        Kind::Directory => {}
+        _ => return Err(Errno::Again),
+    }
+    Ok(files.open(paths.caller(), entry.handle, access).await?.0)
 }
 
 /// For a working directory that has been removed.

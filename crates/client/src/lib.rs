@@ -13,6 +13,7 @@ mod lock_set;
 pub mod machine;
 mod paths;
 pub mod placed;
+pub mod protections;
 pub mod revocations;
 pub mod saving;
 pub mod sealing;

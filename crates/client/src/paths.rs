@@ -4,14 +4,17 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rankfs_proto::{
-    Attr, Caller, Entry, Errno, Handle, Ino, Kind, Name,
+    Attr, Caller, Core, Entry, Errno, Handle, Ino, Kind, Name,
     access::EXECUTE,
     attr::{PLANTED, STICKY},
     name::first_component,
     ops::{Change, NewNode, RenameMode, SetAttr},
 };
 
-use crate::{Client, PageEntry, Reply, Result};
+use crate::{
+    Client, PageEntry, Reply, Result,
+    protections::{Protections, is_trusted},
+};
 
 pub const MAX_SYMLINKS_FOLLOWED: usize = 40;
 const MAX_PATH_BYTES: usize = 4095;
@@ -25,6 +28,7 @@ pub struct Paths {
     working_dir: Handle,
     /// If it distrusts links: the first that it has refused to follow.
     refused_link: Option<Arc<OnceLock<UntrustedLink>>>,
+    protections: Protections,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -55,13 +59,23 @@ impl Place<'_> {
 
 impl Paths {
     pub(crate) fn new(client: Client, caller: Caller) -> Paths {
-        Paths { client, caller, working_dir: Handle::ROOT, refused_link: None }
+        Paths {
+            client,
+            caller,
+            working_dir: Handle::ROOT,
+            refused_link: None,
+            protections: Protections::default(),
+        }
     }
 
     /// As root it then follows only [root's own links](is_roots_link). By any other, a user could aim a command at
     /// somebody else's tree, so that gives `Denied`.
     pub fn distrusting_links(self) -> Paths {
         Paths { refused_link: (self.caller.uid == 0).then(Arc::default), ..self }
+    }
+
+    pub fn with(self, protections: Protections) -> Paths {
+        Paths { protections, ..self }
     }
 
     pub fn refused_link(&self) -> Option<UntrustedLink> {
@@ -153,6 +167,17 @@ impl Paths {
     pub async fn link(&self, existing: impl AsRef<[u8]>, new: impl AsRef<[u8]>) -> Result<Reply<Attr>> {
         let file = self.resolve(existing, false).await?;
         let place = self.new_place(new.as_ref(), file.kind).await?;
+        if self.protections.hardlinks != 0
+            && !self.caller.is_root()
+            && !self.protections.allow_link(&self.caller, &self.core(file.handle).await?)
+        {
+            return Err(match self.enter(place.dir, place.name).await.map_err(Errno::from) {
+                Ok(_) => Errno::Exists,
+                Err(Errno::NotFound) => Errno::NotPermitted,
+                Err(errno) => errno,
+            }
+            .into());
+        }
         gone_if_stale(self.client.link(&self.caller, file.handle, place.dir, place.name).await)
     }
 
@@ -197,6 +222,31 @@ impl Paths {
         self.client.setattr(&self.caller, self.resolve(path, true).await?.handle, set).await
     }
 
+    /// For a symbolic link in that directory, at the end of a path.
+    pub async fn check_following(&self, dir: Handle, link: Handle) -> Result<()> {
+        let is_allowed = self.protections.symlinks == 0
+            || self.protections.allow_following(
+                &self.caller,
+                &self.core(dir).await?,
+                &self.core(link).await?,
+            );
+        if is_allowed { Ok(()) } else { Err(Errno::Denied.into()) }
+    }
+
+    /// Whether an `open` with `O_CREAT` must [check](Self::check_planted) a file that it finds there.
+    pub async fn guards_creation_in(&self, dir: Handle) -> Result<bool> {
+        Ok(self.protections.regular != 0 && self.protections.guard_creation_in(&self.core(dir).await?))
+    }
+
+    pub async fn check_planted(&self, dir: Handle, file: Handle) -> Result<()> {
+        let is_trusted = is_trusted(&self.caller, &self.core(dir).await?, &self.core(file).await?);
+        if is_trusted { Ok(()) } else { Err(Errno::Denied.into()) }
+    }
+
+    async fn core(&self, node: Handle) -> Result<Core> {
+        gone_if_stale(self.client.core(&self.caller, node).await)
+    }
+
     async fn change_names(&self, change: Change) -> Result<Reply<()>> {
         gone_if_stale(self.client.change_as_found(&self.caller, change).await)
     }
@@ -221,7 +271,7 @@ impl Paths {
             return Ok(Place { dir: Handle::ROOT, name: b"", slash: true });
         };
         let first = path[..last].iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
-        let dir = directory(self.walk(self.working_dir, &path[..first], true).await?)?;
+        let dir = directory(self.walk_along(self.working_dir, &path[..first], true, false).await?)?;
         Ok(Place { dir, name: &path[first..=last], slash: last + 1 < path.len() })
     }
 
@@ -235,6 +285,11 @@ impl Paths {
     }
 
     async fn walk(&self, from: Handle, path: &[u8], follow: bool) -> Result<Entry> {
+        self.walk_along(from, path, follow, true).await
+    }
+
+    /// Without `is_whole`, the caller's path has one more name.
+    async fn walk_along(&self, from: Handle, path: &[u8], follow: bool, is_whole: bool) -> Result<Entry> {
         let mut at = directory_entry(start_of(path, from));
         let mut spliced: Vec<u8>;
         let mut rest = path;
@@ -258,6 +313,9 @@ impl Paths {
                 refused.get_or_init(|| UntrustedLink(Name::new(name)));
                 return Err(Errno::Denied.into());
             }
+            if is_whole && rest.iter().all(|&byte| byte == b'/') {
+                self.check_following(dir, found.handle).await?;
+            }
             let target = gone_if_stale(self.client.readlink(&self.caller, found.handle).await)?;
             spliced = [checked(&target)?, rest].concat();
             (at, rest) = (directory_entry(start_of(&spliced, dir)), &spliced);
@@ -266,8 +324,8 @@ impl Paths {
     }
 
     async fn is_roots_link(&self, dir: Handle, link: Handle) -> Result<bool> {
-        let link = gone_if_stale(self.client.core(&self.caller, link).await)?;
-        let dir = gone_if_stale(self.client.core(&self.caller, dir).await)?;
+        let link = self.core(link).await?;
+        let dir = self.core(dir).await?;
         // Unlike a local disk, the ranks mark what a user brings into a sticky directory, such as `/`.
         let is_vouched_for = (link.uid, dir.uid) == (0, 0) && dir.mode & STICKY != 0;
         Ok(link.rdev != PLANTED && (is_vouched_for || is_roots_link(link.uid, (dir.uid, dir.mode))))
@@ -275,7 +333,7 @@ impl Paths {
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {
         if matches!(name, b"." | b"..") {
-            let core = gone_if_stale(self.client.core(&self.caller, dir).await)?;
+            let core = self.core(dir).await?;
             self.client.may(&self.caller, EXECUTE, &core)?;
         }
         let found = match name {

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use rustix::{
-    fs::{FileType, OFlags, Stat, fstat},
+    fs::{AtFlags, FileType, OFlags, Stat, fstat, statat},
     io::Errno,
 };
 
@@ -54,6 +54,8 @@ pub struct Open {
     has_an_old_owner: bool,
     /// The mount through which it was removed, if it is a directory.
     removed_by: Option<usize>,
+    /// The local number of its parent when it was opened. None once it has had another.
+    only_parent: Option<u64>,
 }
 
 struct Record {
@@ -152,7 +154,7 @@ impl Pair {
             return self.make(step);
         }
         let climbs_from_a_removed_directory = (0..SLOTS).any(|slot| {
-            self.open(slot).is_some_and(|open| open.removed_by.is_some())
+            self.open(slot).is_some_and(|open| open.removed_by.is_some() && open.only_parent.is_none())
                 && tolerated::may_climb_from(&step, slot)
         });
         // The disk is left alone too, so a later step would show any effect of the refused call.
@@ -202,9 +204,11 @@ impl Pair {
         for (open, fd) in self.open.iter_mut().zip(&self.local_slots) {
             if let (Some(open), Some(fd)) = (open, fd)
                 && open.is_directory
-                && fstat(fd)?.st_nlink == 0
             {
-                open.removed_by.get_or_insert(step.mount);
+                open.only_parent = open.only_parent.filter(|&first| Some(first) == parent_of(fd));
+                if fstat(fd)?.st_nlink == 0 {
+                    open.removed_by.get_or_insert(step.mount);
+                }
             }
         }
         match (step.call, local, mounted) {
@@ -229,6 +233,7 @@ impl Pair {
                         is_behind: false,
                         has_an_old_owner: false,
                         removed_by: None,
+                        only_parent: parent_of(&local),
                     });
                     (self.local_slots[slot], self.mounted_slots[slot]) = (Some(local), Some(mounted));
                 }
@@ -278,4 +283,8 @@ impl Pair {
         records.reverse();
         records.iter().map(|record| record.line.as_str()).collect::<Vec<_>>().join("\n")
     }
+}
+
+fn parent_of(dir: &OwnedFd) -> Option<u64> {
+    statat(dir, "..", AtFlags::empty()).ok().map(|it| it.st_ino)
 }

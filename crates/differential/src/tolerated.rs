@@ -15,7 +15,7 @@ pub const OLD_OWNER: Difference =
     "a descriptor whose owner another client has changed gets an fstat if it is refused";
 
 pub const REMOVED_ELSEWHERE: Difference =
-    "`..` gives ESTALE in a removed directory whose last parent the mount cannot show";
+    "`..` gives ESTALE in a directory that has been moved and then removed";
 
 /// Whether the call may lead from that descriptor's directory to its parent. A rename's second path may begin there.
 pub fn may_climb_from(step: &Step, slot: Slot) -> bool {

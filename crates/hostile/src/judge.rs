@@ -62,6 +62,7 @@ impl Judge {
             | Query::QueueForLock { file: ino, .. }
             | Query::TestOtherClients { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
+            Query::LastParent(_) => query.subject().is_some_and(|dir| self.is_not_inside(dir)),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
             Query::Layouts { .. }
             | Query::NoteReads(_)

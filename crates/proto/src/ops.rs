@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
+    Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Level, Name, RankId, Timestamp,
     atime::ReadNote,
     block::Place,
     content::{Extent, Room},
@@ -180,6 +180,8 @@ pub enum Query {
     RecallLog {
         file: Ino,
     },
+    /// As `Parent`, but a directory that has been removed names the one from which it was.
+    LastParent(Newest<Ino>),
 }
 
 /// A value, and whether a capability comes with it.
@@ -477,6 +479,7 @@ impl Query {
             | Turn { file, .. }
             | RecallLog { file }
             | ResumeProgram { file, .. } => Some(file),
+            LastParent(ref dir) => dir.open(Level::NEWEST).copied(),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
             Usage

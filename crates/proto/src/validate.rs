@@ -184,6 +184,7 @@ impl Query {
             Query::GetAttr { .. }
             | Query::Snapshots(_)
             | Query::Parent { .. }
+            | Query::LastParent(_)
             | Query::OwnName { .. }
             | Query::ReachShadows { .. }
             | Query::Outermost { .. }

@@ -4,8 +4,9 @@
 //! directory. A client may speak for any other user, so it then speaks for one who is let in.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Name,
+    Caller, Errno, Handle, Ino, Name, RankId,
     access::{EXECUTE, READ},
+    level::Newest,
     ops::{Answer, MAX_PAGE_ENTRIES, Query},
 };
 
@@ -25,6 +26,24 @@ impl Client {
             Answer::Moved(_) => Err(Errno::Again.into()),
             Answer::Error(errno) => Err(errno.into()),
             _ => Err(Errno::Io.into()),
+        }
+    }
+
+    /// A directory's parent, or the one from which it was removed. It is never cached.
+    pub async fn last_parent(&self, dir: Handle) -> Result<Ino> {
+        let query = Query::LastParent(Newest::at(self.map().level, dir.ino).ok_or(Errno::Unsupported)?);
+        self.ask_for_directory(self.machine(|machine| machine.rank_of(dir)), query).await
+    }
+
+    /// For a query that names one as an `Entry`. It follows its subject from rank to rank.
+    pub(super) async fn ask_for_directory(&self, mut rank: RankId, query: Query) -> Result<Ino> {
+        loop {
+            match self.query(rank, query.clone()).await? {
+                Answer::Entry(entry) => return Ok(entry.handle.ino),
+                Answer::Moved(to) => rank = to,
+                Answer::Error(errno) => return Err(errno.into()),
+                _ => return Err(Errno::Io.into()),
+            }
         }
     }
 

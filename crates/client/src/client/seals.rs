@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, Name, RankId,
-    ops::{Answer, Change, Query},
+    Caller, Handle, Ino, Name, RankId,
+    ops::{Change, Query},
     seal::SealStep,
     token::OpenToken,
 };
@@ -36,15 +36,8 @@ impl Client {
     }
 
     /// The last directory before the root on the way up from this one. In a removed tree, that is the top.
-    pub async fn outermost(&self, mut dir: Handle) -> Result<Ino> {
-        loop {
-            match self.query(dir.rank, Query::Outermost { dir: dir.ino }).await? {
-                Answer::Entry(entry) => return Ok(entry.handle.ino),
-                Answer::Moved(rank) => dir.rank = rank,
-                Answer::Error(errno) => return Err(errno.into()),
-                _ => return Err(Errno::Io.into()),
-            }
-        }
+    pub async fn outermost(&self, dir: Handle) -> Result<Ino> {
+        self.ask_for_directory(dir.rank, Query::Outermost { dir: dir.ino }).await
     }
 
     /// For administrators: makes a directory's name, owner and mode permanent. The error is `Invalid` if its

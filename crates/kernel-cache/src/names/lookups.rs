@@ -5,7 +5,10 @@
 //! that is also what it finds if another client makes the same rename in between. Then both would be told that they
 //! had made it. So the second name gets a [stand-in](super::stand_ins), and the rank decides.
 
-use std::{mem, time::Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +25,8 @@ use crate::{Found, Kernel, Node, Place, callers};
 const SHARDS: usize = 64;
 /// Threads that have gone are forgotten when a shard has this many more than twice what the last sweep left.
 const SWEEP_AFTER: usize = 32;
+/// The steps of its target may wait for a takeover.
+const LINK_FOLLOWED_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct LastLookups([CachePadded<Mutex<Shard>>; SHARDS]);
 
@@ -56,6 +61,9 @@ struct LastLookup {
     given: [Option<((INodeNo, Name), INodeNo)>; 2],
     #[serde(default, skip_serializing_if = "Option::is_none")]
     watch: Option<Box<Watch>>,
+    /// When it last found a symbolic link.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "ages")]
+    found_link_at: Option<Instant>,
 }
 
 /// What must be seen to if a thread's next request is about a directory, and is no look-up.
@@ -72,7 +80,7 @@ pub struct Watch {
 pub enum NextStep {
     /// It has passed the check of a directory that may have left its parent. A request about one of these has come by `..`.
     Climbs { from: INodeNo, parents: Vec<INodeNo> },
-    /// Its look-up has had the kernel try to move this directory. If that has failed, it walks again.
+    /// Its look-up has had the kernel try to move this directory, or has found it by a name that it has left. It may walk again.
     Moves(INodeNo),
 }
 
@@ -137,6 +145,9 @@ impl LastLookups {
         let last = shard.by_thread.get_mut(&pid);
         let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
         let sent_after = last.as_ref().map(|last| last.asked_at);
+        let is_a_link = found.is_some_and(|found| found.kind == Kind::Symlink);
+        let found_link_at =
+            if is_a_link { Some(asked_at) } else { last.as_ref().and_then(|last| last.found_link_at) };
         let given = last.map(|last| mem::take(&mut last.given)).unwrap_or_default();
         let lookup = LastLookup {
             place: (place.0, place.1.clone()),
@@ -146,6 +157,7 @@ impl LastLookups {
             since,
             given,
             watch: None,
+            found_link_at,
         };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
@@ -253,10 +265,17 @@ impl Kernel {
             since: Since::Other,
             given: Default::default(),
             watch: None,
+            found_link_at: None,
         };
         let mut shard = self.last_lookups.shard(pid);
         shard.sweep();
         shard.by_thread.entry(pid).or_insert_with(blank).watch = Some(watch.into());
+    }
+
+    /// Whether the thread's walk may have come by a symbolic link.
+    pub fn has_just_found_a_link(&self, pid: u32) -> bool {
+        let found_at = self.last_lookups.shard(pid).by_thread.get(&pid).and_then(|last| last.found_link_at);
+        found_at.is_some_and(|at| at.elapsed() < LINK_FOLLOWED_WITHIN)
     }
 
     pub fn take_watch(&self, pid: u32) -> Option<Box<Watch>> {

@@ -53,9 +53,9 @@ pub(crate) struct Moves {
     /// All the other places where it may be, after any number of tries.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub former_places: Vec<(INodeNo, Name)>,
-    /// It is known to have been removed from this very parent, which so stays its `..`.
+    /// Once it is known to have been removed: whether that was from this very parent, which so stays its `..`.
     #[serde(skip_serializing_if = "is_default")]
-    is_removed_in_place: bool,
+    is_removed_in_place: Option<bool>,
     /// The kernel does not say whether it has moved an entry.
     pub is_in_doubt: bool,
     /// The kernel may have dropped its entry, as when a look-up has not found it here. The next one that does brings that back.
@@ -95,6 +95,14 @@ impl Kernel {
         Some((id, directories.position(id)?.ino))
     }
 
+    /// The directory whose entry has just been moved away from this name, if the kernel has been given nothing there since.
+    pub fn just_gone_from(&self, place: &(INodeNo, Name)) -> Option<(INodeNo, Ino)> {
+        let id = self.last_occupants.of(place, Some(Instant::now()))?;
+        let is_vacant =
+            self.file_at(place).is_none() && self.possible_directory_at(place.0, &place.1).is_none();
+        self.position(id).filter(|_| is_vacant).map(|at| (id, at.ino))
+    }
+
     /// Each directory to which the kernel may take `..` of this one.
     pub fn possible_parents(&self, id: INodeNo) -> Vec<INodeNo> {
         self.inodes.directories.lock().possible_places(id).into_iter().map(|(parent, _)| parent).collect()
@@ -110,17 +118,35 @@ impl Kernel {
         path.iter().scan(INodeNo::ROOT, step).flat_map(old_parents).collect()
     }
 
+    /// For a removal by this mount.
     pub fn note_removed_from(&self, parent: INodeNo, dir: Ino) {
         let mut directories = self.inodes.directories.lock();
         if let Some(id) = directories.id_under(parent, dir) {
-            directories.moves.entry(id).or_default().is_removed_in_place = true;
+            directories.moves.entry(id).or_default().is_removed_in_place = Some(true);
         }
+    }
+
+    /// For a removed directory. None if its rank will not say.
+    pub fn note_last_parent(&self, id: INodeNo, last: Option<Ino>) {
+        let mut directories = self.inodes.directories.lock();
+        if let Some(parent) = directories.position(id).and_then(|at| self.handle(at.parent).ok()) {
+            directories
+                .moves
+                .entry(id)
+                .or_default()
+                .is_removed_in_place
+                .get_or_insert(Some(parent.ino) == last);
+        }
+    }
+
+    pub(crate) fn lacks_last_parent(&self, id: INodeNo) -> bool {
+        self.inodes.directories.lock().moves.get(&id).is_none_or(|moves| moves.is_removed_in_place.is_none())
     }
 
     pub fn is_removed_from(&self, parent: INodeNo, id: INodeNo) -> bool {
         let directories = self.inodes.directories.lock();
         directories.position(id).is_some_and(|at| at.parent == parent)
-            && directories.moves.get(&id).is_some_and(|moves| moves.is_removed_in_place)
+            && directories.moves.get(&id).is_some_and(|moves| moves.is_removed_in_place == Some(true))
     }
 
     /// Whether the kernel may keep an `flock` with this node id.
@@ -228,11 +254,9 @@ impl Kernel {
         }
     }
 
-    /// The same, but from Linux 6.2 on the entry stays, and only has to be looked up again.
-    pub fn expire_name(&self, (dir, name): Place) {
-        if self.waiting_notifier().is_some_and(|it| it.expire_entry(dir, OsStr::from_bytes(name)).is_err()) {
-            self.drop_name((dir, name));
-        }
+    /// The same, but the entry stays, and only has to be looked up again. False before Linux 6.2, which cannot do that.
+    pub fn expire_name(&self, (dir, name): Place) -> bool {
+        self.waiting_notifier().is_none_or(|it| it.expire_entry(dir, OsStr::from_bytes(name)).is_ok())
     }
 
     pub fn has_dropped(&self, id: INodeNo) -> bool {
@@ -274,7 +298,10 @@ impl Kernel {
 
     pub fn confirm_place(&self, id: INodeNo) {
         let mut directories = self.inodes.directories.lock();
-        directories.confirm_place(id).into_iter().for_each(|left| self.departures.note(left, id));
+        for left in directories.confirm_place(id) {
+            self.last_occupants.note(left.clone(), id);
+            self.departures.note(left, id);
+        }
     }
 
     /// For a look-up which has shown that the kernel does not have it where it was last put.

@@ -20,9 +20,11 @@ use crate::{
     callers::{self, Glance},
 };
 
-/// Jobs that leave a queue come back, and are held. If none has for so long, the lock's holder is stuck.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
-const LONGEST: Duration = Duration::from_secs(30);
+/// If no change has got one of the locks for so long, their holder is stuck.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
+const LONGEST: Duration = Duration::from_secs(3);
+/// Some of those who are held would never have met the lock. So after a pause in vain there is none for so long.
+const REST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -36,11 +38,12 @@ pub struct Pauses {
 struct All {
     by_serial: FxHashMap<u64, State>,
     last_serial: u64,
+    last_in_vain_at: Option<Instant>,
 }
 
 struct State {
     old_parents: Vec<INodeNo>,
-    last_held_at: Instant,
+    last_change_at: Instant,
 }
 
 /// It ends when this is dropped.
@@ -51,13 +54,27 @@ pub struct Pause<'a> {
 }
 
 impl Pauses {
-    pub fn begin(&self) -> Pause<'_> {
+    /// None if one has just been in vain.
+    pub fn begin(&self) -> Option<Pause<'_>> {
         let (mut all, began) = (self.all.lock(), Instant::now());
+        if all.last_in_vain_at.is_some_and(|at| at.elapsed() < REST) {
+            return None;
+        }
         all.last_serial += 1;
         let serial = all.last_serial;
-        all.by_serial.insert(serial, State { old_parents: Vec::new(), last_held_at: began });
+        all.by_serial.insert(serial, State { old_parents: Vec::new(), last_change_at: began });
         self.has_any.store(true, SeqCst);
-        Pause { pauses: self, serial, began }
+        Some(Pause { pauses: self, serial, began })
+    }
+
+    /// For a change that has reached the mount, with the locks of both directories. If they differ it has the lock for renames too.
+    pub fn note_change(&self, dir: INodeNo, other: INodeNo) {
+        if self.has_any() {
+            let mut all = self.all.lock();
+            let concerned =
+                all.by_serial.values_mut().filter(|it| dir != other || it.old_parents.contains(&dir));
+            concerned.for_each(|it| it.last_change_at = Instant::now());
+        }
     }
 
     pub fn has_any(&self) -> bool {
@@ -66,7 +83,7 @@ impl Pauses {
 }
 
 impl Pause<'_> {
-    /// Renames are always held, and from now on so are all walks through these directories.
+    /// Renames between directories are always held, and from now on so are all changes that walk through these.
     pub fn cover(&self, old_parents: Vec<INodeNo>) {
         if let Some(state) = self.pauses.all.lock().by_serial.get_mut(&self.serial) {
             state.old_parents = old_parents;
@@ -77,9 +94,15 @@ impl Pause<'_> {
         self.began.elapsed()
     }
 
+    /// If so, it must end.
     pub fn is_in_vain(&self) -> bool {
-        self.pauses.all.lock().by_serial[&self.serial].last_held_at.elapsed() > STUCK_AFTER
-            || self.age() > LONGEST
+        let mut all = self.pauses.all.lock();
+        let is_in_vain =
+            all.by_serial[&self.serial].last_change_at.elapsed() > STUCK_AFTER || self.age() > LONGEST;
+        if is_in_vain {
+            all.last_in_vain_at = Some(Instant::now());
+        }
+        is_in_vain
     }
 }
 
@@ -101,22 +124,20 @@ impl Kernel {
     pub async fn await_pauses(&self, thread: u32, dir: INodeNo) {
         let pauses = self.pauses();
         let covers = |state: &State| state.old_parents.contains(&dir);
+        let glance = Glance::at(thread);
         if !pauses.has_any()
+            || glance.only_looks()
+            || !pauses.all.lock().by_serial.values().any(covers) && glance.only_passes()
             || self.is_the_helper(thread)
-            || !pauses.all.lock().by_serial.values().any(covers) && Glance::at(thread).only_passes()
         {
             return;
         }
         // Any other check may be made under the very lock.
         let Some(stack) = callers::stack(thread).await.filter(|stack| stack.walks()) else { return };
-        let renames = stack.is_in_any(&["rename"]);
-        let hold = |(&serial, state): (&u64, &mut State)| {
-            (renames || covers(state)).then(|| {
-                state.last_held_at = Instant::now();
-                serial
-            })
-        };
-        let awaited: Vec<_> = pauses.all.lock().by_serial.iter_mut().filter_map(hold).collect();
+        let locks_the_mount = stack.is_in_any(&["rename"])
+            && callers::paths_of_rename(thread).await.is_none_or(|[old, new]| old.dir != new.dir);
+        let holds = |(&serial, state): (&u64, &State)| (locks_the_mount || covers(state)).then_some(serial);
+        let awaited: Vec<_> = pauses.all.lock().by_serial.iter().filter_map(holds).collect();
         let lasts = || awaited.iter().any(|serial| pauses.all.lock().by_serial.contains_key(serial));
         while let (ended, true) = (pauses.ended.notified(), lasts()) {
             ended.await;

@@ -39,7 +39,7 @@ pub(crate) struct Permissions {
     /// The latest that the kernel has been told, and when.
     #[serde(with = "ages")]
     told: Option<(Rights, Instant)>,
-    /// When it was last told others, unless it has surely taken these since.
+    /// When it was last told others. That also tells one change from the next.
     #[serde(skip_serializing_if = "is_default", with = "ages")]
     told_others_at: Option<Instant>,
     #[serde(skip_serializing_if = "is_default", with = "ages")]
@@ -53,6 +53,7 @@ pub(crate) struct Permissions {
     last_notice: Option<Instant>,
     #[serde(skip_serializing_if = "is_default")]
     has_just_changed: bool,
+    /// Every remedy goes by this. Only a `setattr`, or an errand of the helper's that has succeeded, makes it sure.
     pub keeping: Keeping,
     #[serde(skip_serializing_if = "is_default")]
     pub has_been_wide: bool,
@@ -81,6 +82,11 @@ impl Permissions {
             (self.told_others_at, self.has_just_changed) = (Some(at), true);
             (self.news, self.keeping) = (Some(News::new(self.last_notice).into()), Keeping::Unknown);
         }
+    }
+
+    /// When the kernel was last told other rights, unless it has surely taken the latest since.
+    fn doubt(&self) -> Option<Instant> {
+        self.told_others_at.filter(|_| self.keeping != Keeping::Surely)
     }
 
     /// Whether other rights have been offered since the last call.
@@ -115,7 +121,7 @@ impl Permissions {
 impl Kernel {
     /// Whether the kernel may have dropped every answer with the latest.
     pub fn has_new_permissions(&self, id: INodeNo) -> bool {
-        self.inodes.with(id, |known| known.permissions.told_others_at.is_some())
+        self.inodes.with(id, |known| known.permissions.doubt().is_some())
     }
 
     /// For a reader that is still repeating a stored answer.
@@ -127,7 +133,7 @@ impl Kernel {
     pub async fn renew_permissions(&self, id: INodeNo, core: &Core) -> bool {
         let doubt = self.inodes.with(id, |known| {
             known.permissions.offer(core);
-            known.permissions.told_others_at
+            known.permissions.doubt()
         });
         // If the file's lock is held for that long, no write gets through to spoil this answer. But the doubt stays.
         // Nor does one on a read-only mount, where the touch gets as far as its look-up.
@@ -135,23 +141,25 @@ impl Kernel {
             && let Some(touched) = self.helper.within(TOUCH_PATIENCE, self.helper.touch(id)).await
             && touched.err().is_none_or(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
         {
-            self.inodes
-                .with(id, |known| _ = known.permissions.told_others_at.take_if(|at| Some(*at) == doubt));
+            self.inodes.with(id, |known| {
+                if known.permissions.told_others_at == doubt {
+                    known.permissions.keeping = Keeping::Surely;
+                }
+            });
         }
         doubt.is_some()
     }
 
     /// Whether the kernel may drop an answer for an older one that has other rights.
     pub fn may_take_old_permissions(&self, id: INodeNo) -> bool {
-        let told_others_at = self.inodes.with(id, |known| known.permissions.told_others_at);
-        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN)
+        self.inodes
+            .with(id, |known| known.permissions.doubt())
+            .is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN)
     }
 
     /// The same though the helper has tried, and that this thread would walk again if it were told ESTALE.
     pub async fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
-        self.may_take_old_permissions(id)
-            && self.inodes.with(id, |known| known.permissions.keeping != Keeping::Surely)
-            && self.has_a_second_walk(pid).await
+        self.may_take_old_permissions(id) && self.has_a_second_walk(pid).await
     }
 
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
@@ -175,7 +183,7 @@ impl Kernel {
                 && known.sealed.as_ref().is_none_or(|node| node.role == Role::Top)
                 && !matches!(known.permissions.keeping, Keeping::Cleared { .. })
                 && known.permissions.news.as_ref().is_none_or(|news| news.is_old())
-                && known.permissions.told_others_at.is_none_or(is_settled))
+                && known.permissions.doubt().is_none_or(is_settled))
             .then(|| known.attr.clone())
         })
     }

@@ -157,17 +157,37 @@ impl Kernel {
         _ = timeout(PATIENCE_UNDER_A_LOCK, join_all(chosen.map(|&id| self.helper.look_up(id, 0)))).await;
     }
 
-    /// A removed directory that is in use is needed only for its extended attributes, since the mount remembers the others.
+    /// A removed directory that is in use is needed only for its extended attributes, since the mount remembers the others,
+    /// and until the mount has learned whether its `..` is the kernel's.
     /// And only those above an open one show that it is inside a credential's path.
     pub fn removed_directories_in_use(&self, unlinked: &[Ino]) -> Vec<Ino> {
         let above_openings = self.inodes.directories.lock().above_openings();
         let (above, others): (Vec<_>, Vec<_>) = unlinked.iter().partition(|ino| above_openings.contains(ino));
-        let has_xattrs = |&ino: &Ino| self.directory(self.id(ino)).is_some_and(|attr| attr.core.has_xattrs);
+        let is_needed = |&ino: &Ino| {
+            let has_xattrs = |id| self.directory(id).is_some_and(|attr| attr.core.has_xattrs);
+            self.latest_id(ino).is_some_and(|id| has_xattrs(id) || self.lacks_last_parent(id))
+        };
         let (open, closed) = others
             .into_iter()
-            .filter(has_xattrs)
+            .filter(is_needed)
             .partition(|&ino| self.inodes.directories.lock().is_open(ino));
         [above, open, self.entered_among(closed)].concat()
+    }
+
+    /// Those of these removed directories that are seen to be in use, and whose last parents the mount has yet to ask for.
+    pub fn lacking_last_parents(&self, removed: &[Ino]) -> Vec<INodeNo> {
+        let is_used = |ino: &&Ino| {
+            let is_open = self.inodes.directories.lock().is_open(**ino);
+            is_open || self.working_directories.found.lock().1.contains(&ino.shown())
+        };
+        let ids = removed.iter().filter(is_used).filter_map(|&ino| self.latest_id(ino));
+        ids.filter(|&id| self.lacks_last_parent(id)).collect()
+    }
+
+    /// None unless the kernel has that directory.
+    fn latest_id(&self, dir: Ino) -> Option<INodeNo> {
+        let latest = self.inodes.directories.lock().latest(dir);
+        latest.or_else(|| self.position(self.id(dir)).map(|_| self.id(dir)))
     }
 
     /// Each counts as entered until a search that began after its first census has succeeded.
@@ -175,7 +195,7 @@ impl Kernel {
         let search = self.working_directories.clone();
         let (now, (began, found)) = (Instant::now(), search.found.lock().clone());
         removed.retain(|&ino| {
-            self.inodes.with(self.id(ino), |known| {
+            self.inodes.with(self.latest_id(ino).unwrap_or(self.id(ino)), |known| {
                 began < Some(*known.links.first_census.get_or_insert(now)) || found.contains(&ino.shown())
             })
         });

@@ -15,7 +15,7 @@ use rankfs_proto::{Core, Kind, access::WRITE, attr::STICKY};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Kernel;
+use crate::{Kernel, callers, nodes::inodes::Known};
 
 /// The helper may need a lock that the caller holds, or a rank that the caller does not need.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -71,15 +71,15 @@ impl Kernel {
         self.inodes.with(id, |known| known.permissions.has_been_wide)
     }
 
-    /// Has the helper make the kernel take the latest mode in, unless that has failed before.
-    pub async fn make_keep_mode(&self, id: INodeNo, core: &Core) {
+    /// Has the helper make the kernel take the latest mode in, unless that has failed before. The thread waits for that.
+    pub async fn make_keep_mode(&self, id: INodeNo, core: &Core, thread: u32) {
         let began = Instant::now();
         // An older request, or another change, can spoil a try.
-        while self.try_to_make_keep_mode(id, core).await && began.elapsed() < PATIENCE {}
+        while self.try_to_make_keep_mode(id, core, thread).await && began.elapsed() < PATIENCE {}
     }
 
     /// False if there was nothing to try.
-    async fn try_to_make_keep_mode(&self, id: INodeNo, core: &Core) -> bool {
+    async fn try_to_make_keep_mode(&self, id: INodeNo, core: &Core, thread: u32) -> bool {
         let cleared_at = self.inodes.with(id, |known| {
             if known.permissions.keeping == Keeping::Unknown {
                 known.permissions.keeping = Keeping::Cleared { at: Instant::now(), has_helper_asked: false };
@@ -92,7 +92,7 @@ impl Kernel {
         // and also drop the answers of those who wait, which are all that the kernel gets if the helper fails.
         let asking = async {
             match core.kind {
-                Kind::Directory => self.walk(self.directory_path(id)?.join("./.")).await.ok(),
+                Kind::Directory => self.have_checked_twice(id, thread).await,
                 // A write would spoil the answer to a look-up.
                 _ if is_open => self.helper.touch(id).await.ok(),
                 _ => self.helper.links(id).await.and(self.helper.links(id).await).ok().map(drop),
@@ -110,6 +110,23 @@ impl Kernel {
             }
         });
         true
+    }
+
+    /// A directory that is covered or detached has no path. But a walk that begins there has a link in `/proc`.
+    async fn have_checked_twice(&self, id: INodeNo, thread: u32) -> Option<()> {
+        let is_still_to_ask = |known: &mut Known| {
+            matches!(known.permissions.keeping, Keeping::Cleared { has_helper_asked: false, .. })
+        };
+        if let Some(path) = self.directory_path(id)
+            && self.walk(path.join("./.")).await.is_ok()
+            && !self.inodes.with(id, is_still_to_ask)
+        {
+            return Some(());
+        }
+        let (device, number) = (self.device().to_owned(), self.handle(id).ok()?.ino.shown());
+        let link =
+            callers::spawn_blocking(move || callers::link_to(thread, &device, number)).await.ok()??;
+        self.number_at(&link.join("./.")).await.ok().map(drop)
     }
 
     /// Whether the thread is the helper's, and the kernel is to take that one's answers in.

@@ -107,20 +107,14 @@ impl Directories {
 
     /// The id for a directory that was found here: `usual`, unless the kernel has that under another parent.
     pub fn enter(&mut self, position: Position, usual: INodeNo, is_locked: impl Fn() -> bool) -> INodeNo {
-        let id = match self.id_under(position.parent, position.ino) {
+        let known = self.id_under(position.parent, position.ino);
+        let id = match known.or_else(|| self.first_opening(position.ino).filter(|_| is_locked())) {
             Some(id) => id,
-            None => match self.first_opening(position.ino).filter(|_| is_locked()) {
-                Some(id) => return self.enter_moved(id, position),
-                None if self.positions.contains_key(&usual) => self.spare_id(),
-                None => usual,
-            },
+            None if self.positions.contains_key(&usual) => self.spare_id(),
+            None => usual,
         };
-        // A new name under the same parent takes no lock. But it settles no earlier doubt.
-        if self.moves.get(&id).is_some_and(|moves| moves.is_in_doubt) {
-            return self.enter_moved(id, position);
-        }
-        self.put(id, position);
-        id
+        // A new name under the same parent takes no lock. But if another entry has that name, the kernel only drops that for now.
+        self.enter_moved(id, position)
     }
 
     pub fn enter_moved(&mut self, id: INodeNo, position: Position) -> INodeNo {

@@ -1,9 +1,13 @@
 //! The inodes that the kernel knows. Its node ids are the inode numbers that programs see, except that its root is always 1,
 //! and that an inode can have more than one (see [`Node`] and [`directories`](super::directories)).
 
-use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
+use std::{
+    collections::hash_map::Entry,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rankfs_client::saving::{ages, is_default, wire};
 use rankfs_fuse::INodeNo;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name, Timestamp};
@@ -30,6 +34,7 @@ const PRUNED_AT_ONCE: usize = 1 << 10;
 /// For one file. A kernel before Linux 6.18 may keep a removed tree for the sake of a name beyond these.
 const MAX_OTHER_PLACES: usize = 16 << 10;
 const MAX_LOGGED_DEPTH: usize = 64;
+const STATX_FROM_MEMORY_EXPECTED_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Inodes {
     root: Ino,
@@ -38,6 +43,8 @@ pub(crate) struct Inodes {
     /// Locked before a shard.
     pub directories: Mutex<Directories>,
     pub pauses: Pauses,
+    /// When a program was last seen to read attributes as the kernel keeps them.
+    statx_from_memory_at: RwLock<Option<Instant>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -162,11 +169,8 @@ impl Kernel {
             Node::HelperDirectory => helper::DIRECTORY,
             Node::Shared if core.kind == Kind::Directory => {
                 let usual = self.id(handle.ino);
-                let old = directories.id_under(dir, handle.ino).and_then(|id| directories.place(id));
-                let position = Position { parent: dir, name, ino: handle.ino };
-                let id = directories.enter(position, usual, || self.has_flock(usual));
-                old.into_iter().filter(|old| *old != found_as).for_each(|old| self.departures.note(old, id));
-                id
+                directories
+                    .enter(Position { parent: dir, name, ino: handle.ino }, usual, || self.has_flock(usual))
             }
             Node::Sealed => directories.enter_sealed(Position { parent: dir, name, ino: handle.ino }),
             Node::Shared | Node::Private | Node::StandIn => {
@@ -281,6 +285,20 @@ impl Kernel {
         self.inodes.with(id, |known| known.openings = known.openings.saturating_sub(1));
     }
 
+    /// Says whether it is the first in a while.
+    pub fn note_statx_from_memory(&self) -> bool {
+        let last = self.inodes.statx_from_memory_at.write().replace(Instant::now());
+        last.is_none_or(|at| at.elapsed() >= STATX_FROM_MEMORY_EXPECTED_FOR)
+    }
+
+    /// Whether some program has lately read attributes as the kernel keeps them, with no request but a look-up.
+    pub fn has_statx_from_memory(&self) -> bool {
+        self.inodes
+            .statx_from_memory_at
+            .read()
+            .is_some_and(|at| at.elapsed() < STATX_FROM_MEMORY_EXPECTED_FOR)
+    }
+
     /// When a look-up last led there.
     pub fn found_at(&self, id: INodeNo) -> Instant {
         self.inodes.with(id, |known| Some(known.found_at)).unwrap_or_else(Instant::now)
@@ -344,7 +362,14 @@ impl Inodes {
         let shards = std::array::from_fn(|_| Mutex::default());
         let epoch = Epoch::default();
         let directories = Directories::new(epoch.clone()).into();
-        let inodes = Inodes { root: root.ino, shards, directories, pauses: Pauses::default(), epoch };
+        let inodes = Inodes {
+            root: root.ino,
+            shards,
+            directories,
+            pauses: Pauses::default(),
+            statx_from_memory_at: RwLock::default(),
+            epoch,
+        };
         inodes.count(
             INodeNo::ROOT,
             (INodeNo::ROOT, Name::default()),
@@ -434,7 +459,7 @@ impl Inodes {
     /// These tables are nearly all that a large mount passes, so each thread takes some of them, and of the `others`.
     pub fn pass<'a>(&'a self, parts: &mut Parts, others: [(&str, &'a dyn Table); 2]) {
         // Each pause is part of a chore, and those have ended.
-        let Inodes { shards, directories, epoch, root: _, pauses: _ } = self;
+        let Inodes { shards, directories, epoch, root: _, pauses: _, statx_from_memory_at: _ } = self;
         let named = others.into_iter().chain([("directories", directories as &dyn Table)]);
         let shards =
             shards.iter().enumerate().map(|(number, it)| (format!("nodes {number}"), it as &dyn Table));

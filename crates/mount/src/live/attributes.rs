@@ -106,6 +106,7 @@ impl Call {
     }
 
     pub async fn setattr(mut self, id: INodeNo, mut set: SetAttr) -> Result<Attr> {
+        self.mount.kernel.pauses().note_change(id, id);
         // A program can itself make the look that marks a truncation as a caller's, and then write.
         if let Some(size) = set.size.filter(|_| set.opened)
             && self.mount.kernel.possible_sizes(id).contains(&size)

@@ -110,7 +110,7 @@ impl Call {
                     if is_open {
                         kernel.renew_permissions(id, &attr.core).await;
                     } else {
-                        kernel.make_keep_mode(id, &attr.core).await;
+                        kernel.make_keep_mode(id, &attr.core, pid).await;
                     }
                 }
             }
@@ -135,7 +135,7 @@ impl Call {
                 kernel.note_helpers_check(id, &attr.core);
                 return Ok(Some(attr));
             }
-            kernel.make_keep_mode(id, &attr.core).await;
+            kernel.make_keep_mode(id, &attr.core, pid).await;
         }
         if kernel.may_judge_by_old_permissions(id, pid).await
             && callers::waits_in(pid, WALK).await == Ok(true)

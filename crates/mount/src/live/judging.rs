@@ -127,7 +127,7 @@ impl Call {
                     kernel.note_helpers_check(id, core);
                     return Ok(wide);
                 }
-                kernel.make_keep_mode(id, core).await;
+                kernel.make_keep_mode(id, core, thread).await;
             }
             let is_in_doubt = mount.doubts_kept_mode(id);
             if !is_in_doubt && !mount.needs_judging(id, core) {

@@ -169,6 +169,7 @@ impl Call {
     }
 
     pub async fn make(mut self, dir: INodeNo, name: Name, node: NewNode, umask: u16) -> Result<Found> {
+        self.mount.kernel.pauses().note_change(dir, dir);
         self.mount.past.check_not_reserved(&name)?;
         self.caller.umask = umask;
         let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
@@ -185,6 +186,7 @@ impl Call {
         umask: u16,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
+        self.mount.kernel.pauses().note_change(dir, dir);
         self.mount.past.check_not_reserved(&name)?;
         self.caller.umask = umask;
         let Shared { client, kernel, .. } = &*self.mount;
@@ -203,6 +205,7 @@ impl Call {
     }
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
+        self.mount.kernel.pauses().note_change(dir, dir);
         self.mount.past.check_not_reserved(&name)?;
         let file = self.handle(id)?;
         self.check_lost_binds(id, true).await?;

@@ -25,6 +25,7 @@ pub enum Unlinked {
 
 impl Call {
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
+        self.mount.kernel.pauses().note_change(dir, dir);
         let (handle, place) = (self.handle(dir)?, (dir, name.clone()));
         self.check_lost_binds_at(&place).await?;
         let _region = self.lock_region_at(handle, &name).await?;
@@ -37,6 +38,7 @@ impl Call {
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
+        self.mount.kernel.pauses().note_change(dir, dir);
         if let Some(loans) = &self.mount.loans {
             loans.check_not_lent(&(dir, name.clone()))?;
         }
@@ -62,6 +64,7 @@ impl Call {
         to: (INodeNo, Name),
         flags: RenameFlags,
     ) -> Result<Unlinked> {
+        self.mount.kernel.pauses().note_change(from.0, to.0);
         if self.mount.kernel.is_the_helper(self.pid) {
             return self.answer_helpers_rename(&from, &to).map(|()| Unlinked::Yes);
         }

@@ -42,6 +42,10 @@ impl Shared {
     pub fn unlinked_in_use(self: &Arc<Self>, unlinked: Vec<Ino>) -> Vec<Ino> {
         let directories = self.kernel.removed_directories_in_use(&unlinked);
         let files = self.kernel.files_among(unlinked);
+        for dir in self.kernel.lacking_last_parents(&directories) {
+            let mount = self.clone();
+            tokio::spawn(async move { mount.learn_last_parent(dir).await });
+        }
         let (mount, in_use) = (self.clone(), [&directories[..], &files].concat());
         tokio::spawn(async move {
             mount.kernel.end_watches_of_those_that_stay(&files).await;

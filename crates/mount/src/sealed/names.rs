@@ -6,10 +6,10 @@ use std::{
 };
 
 use futures::TryFutureExt;
-use rankfs_client::Step;
+use rankfs_client::{Read, Step, Value};
 use rankfs_fuse::{FileAttr, INodeNo, ReplyEntry};
 use rankfs_proto::{
-    Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
+    Attr, Caller, Core, Counts, Entry, Errno, Handle, Kind, Name,
     access::{EXECUTE, WRITE, is_searchable_by_all},
     seal::Seal,
 };
@@ -79,10 +79,18 @@ impl Call {
         if let Some(tree) = self.mount.kernel.tree_of(dir) {
             tree.note_loose_name(dir, &name);
         }
-        let had = self.mount.kernel.possible_directory_at(dir, &name);
+        let mut had = self.mount.kernel.possible_directory_at(dir, &name);
         let found = self.clone().lookup(dir, name.clone()).await;
         if matches!(found, Err(Errno::NotFound)) && self.would_detach_mounts(dir, &name).await {
             return Ok(Lookup::Interrupted);
+        }
+        // The kernel may have sent this before it moved the entry, which it would drop at its new place.
+        if had.is_none()
+            && found.is_ok()
+            && let Some(gone) = self.mount.kernel.just_gone_from(&(dir, name.clone()))
+            && Box::pin(callers::stack(self.pid)).await.is_some_and(|stack| stack.revalidates())
+        {
+            had = Some(gone);
         }
         if let Some((id, ino)) = had
             && found.as_ref().map_or_else(|errno| *errno == Errno::NotFound, |found| found.handle.ino != ino)
@@ -108,6 +116,7 @@ impl Call {
             _ if matches!(found.node, Node::Shared | Node::Moved(_))
                 && !matches!(found.core.seal, Seal::Permanent | Seal::Top)
                 && dir != HELPER_DIRECTORY
+                && self.mount.may_show_wrong_counts(&self.caller, &found)
                 && Glance::at(self.pid).shows_kept_counts() =>
             {
                 Box::pin(self.with_true_counts(found)).await?
@@ -119,16 +128,16 @@ impl Call {
         })
     }
 
-    /// For a `statx` that takes all from its last look-up, as each of `fuse-overlayfs` does. A lent name would have none.
+    /// For a `statx` that takes all from its last look-up, as each of `fuse-overlayfs` does. A lent name would have none,
+    /// so none is lent for a while.
     async fn with_true_counts(&self, found: Found) -> Result<Lookup> {
         if self.mount.kernel.is_the_helper(self.pid)
             || callers::stack(self.pid).await.is_some_and(|stack| stack.walks())
         {
             return Ok(Lookup::Ordinary(found));
         }
-        if let Some(loans) = self.mount.loans.clone().filter(|loans| !loans.has_closed()) {
-            // A recall may need the lock that this look-up holds.
-            tokio::spawn(async move { loans.close().await });
+        if self.mount.kernel.note_statx_from_memory() {
+            self.mount.loans.iter().for_each(|loans| loans.doubt_all());
         }
         match self.mount.files.getattr(&self.caller, found.handle).await {
             Ok(Attr { core, counts, .. }) => Ok(Lookup::Shown(Found { core, counts: Some(counts), ..found })),
@@ -238,6 +247,19 @@ fn may_be_sealed(core: &Core) -> bool {
 }
 
 impl Shared {
+    /// Whether to find out if a look-up is for a `statx` from memory. That takes a look in `/proc`. While nobody makes such
+    /// calls it is spared, unless the answer would have no times at all, or a directory's old ones.
+    fn may_show_wrong_counts(&self, caller: &Caller, found: &Found) -> bool {
+        let kept = self.kernel.last_counts(self.kernel.id(found.handle.ino));
+        let is_current = || {
+            let cached = self.client.cached(caller, &Read::GetAttr { node: found.handle });
+            matches!(cached, Some(Ok(Value::Attr(attr))) if attr.counts.ctime == kept.ctime)
+        };
+        self.kernel.has_statx_from_memory()
+            || kept.ctime == Counts::default().ctime
+            || found.core.kind == Kind::Directory && !is_current()
+    }
+
     /// Whether the kernel has a file here from before the seal, on which a mount or an overlay may rest. A sealed file's own
     /// node id would have it drop that entry.
     async fn must_keep_entry(&self, place: &(INodeNo, Name)) -> bool {

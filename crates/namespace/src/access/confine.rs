@@ -80,6 +80,10 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             let node = node.handle();
             if has_token(view, caller, node)? { Ok(()) } else { require_inside(view, identity, node) }
         }
+        Query::LastParent(_) => match query.subject() {
+            Some(dir) => check_query(view, identity, caller, &Query::Parent { dir }),
+            None => Err(Errno::Invalid.into()),
+        },
         Query::ManageQuotas(_) => Err(Errno::Denied.into()),
         Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
         // Each of its files is judged like the `Extents` of that one.

@@ -14,7 +14,7 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
     let dir = view.home(dir)?;
     dir.check_search(caller, name)?;
     require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
-    dir.check_add(caller)?;
+    dir.check_add(caller, view.map.level)?;
     view.prefetch_remote_counts(file);
     let mut file = view.node(file)?;
     require(!file.is_directory(), Errno::NotPermitted)?;

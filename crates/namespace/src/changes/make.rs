@@ -23,7 +23,7 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
         dir.check_search(author.caller, name)?;
         require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
     }
-    dir.check_add(author.caller)?;
+    dir.check_add(author.caller, view.map.level)?;
     add(view, author, dir, name, new).map(Outcome::Node)
 }
 

@@ -1,7 +1,7 @@
 //! rename, with its no-replace and exchange forms.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, Kind, Name,
+    Caller, Errno, Handle, Ino, Kind, Level, Name,
     access::WRITE,
     mark,
     ops::{Expected, NewNode, Outcome, RenameMode},
@@ -50,7 +50,7 @@ pub fn rename(
             return as_expected.map(|()| Outcome::Done);
         }
     }
-    check_permissions(caller, (&from, &source), (&to, target.as_ref()), exchange)?;
+    check_permissions((caller, view.map.level), (&from, &source), (&to, target.as_ref()), exchange)?;
     if source.is_directory() || (exchange && target.as_ref().is_some_and(Node::is_directory)) {
         view.require_same_trees(&from, &to)?;
     }
@@ -158,16 +158,16 @@ fn is_small_tree(view: &mut View, top: &Node) -> Step<bool> {
 }
 
 fn check_permissions(
-    caller: &Caller,
+    (caller, level): (&Caller, Level),
     (from, source): (&Node, &Node),
     (to, target): (&Node, Option<&Node>),
     exchange: bool,
 ) -> Step<()> {
-    from.check_remove(caller, source)?;
+    from.check_remove(caller, source, level)?;
     match target {
-        None => to.check_add(caller)?,
+        None => to.check_add(caller, level)?,
         Some(target) => {
-            to.check_remove(caller, target)?;
+            to.check_remove(caller, target, level)?;
             if !exchange {
                 require(target.is_directory() || !source.is_directory(), Errno::NotDirectory)?;
                 require(source.is_directory() || !target.is_directory(), Errno::IsDirectory)?;

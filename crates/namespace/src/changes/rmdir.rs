@@ -16,7 +16,7 @@ pub fn rmdir(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected: 
     dir.check_search(caller, name)?;
     let victim = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
     let expected = check_place(view, expected, &dir, Some(&victim))?;
-    dir.check_remove(caller, &victim)?;
+    dir.check_remove(caller, &victim, view.map.level)?;
     let as_expected = check_expected(expected, Some(&victim));
 
     remove_empty(view, victim)?;

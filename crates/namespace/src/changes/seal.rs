@@ -146,7 +146,7 @@ fn mark_entry(view: &mut View, caller: &Caller, entry: Entry, seal: SealId) -> S
 fn remove(view: &mut View, caller: &Caller, dir: &Node, name: &Name) -> Step<()> {
     dir.check_search(caller, name)?;
     let mut top = view.child(dir, name)?.ok_or(Errno::NotFound)?;
-    dir.check_remove(caller, &top)?;
+    dir.check_remove(caller, &top, view.map.level)?;
     require(top.core().seal == Seal::Top, Errno::Invalid)?;
     require(caller.owns(top.core()), Errno::NotPermitted)?;
     // Only the sealer is known to own all of it.

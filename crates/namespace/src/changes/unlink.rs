@@ -16,7 +16,7 @@ pub fn unlink(view: &mut View, caller: &Caller, dir: Ino, name: &Name, expected:
     dir.check_search(caller, name)?;
     let file = view.child(&dir, name)?.ok_or(Errno::NotFound)?;
     let expected = check_place(view, expected, &dir, Some(&file))?;
-    dir.check_remove(caller, &file)?;
+    dir.check_remove(caller, &file, view.map.level)?;
     require(!file.is_directory(), Errno::IsDirectory)?;
 
     view.count_links(&file, -1)?;

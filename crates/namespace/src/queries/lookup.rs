@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Caller, Entry, Errno, Ino, Kind, Name, Resource,
     access::EXECUTE,
+    level::Newest,
     mark,
     ops::{self, Answer, Leased, RankMask},
 };
@@ -61,6 +62,12 @@ pub fn shadow(view: &mut View, caller: &Caller, dir: Ino, name: &Name) -> Step<A
 pub fn parent(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?;
     require(!dir.directory()?.removed, Errno::NotFound)?;
+    Ok(Answer::Entry(Entry { handle: dir.parent(), kind: Kind::Directory }))
+}
+
+pub fn last_parent(view: &mut View, dir: &Newest<Ino>) -> Step<Answer> {
+    let dir = view.home(*dir.open(view.map.level).ok_or(Errno::Invalid)?)?;
+    dir.directory()?;
     Ok(Answer::Entry(Entry { handle: dir.parent(), kind: Kind::Directory }))
 }
 

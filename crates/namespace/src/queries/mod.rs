@@ -46,6 +46,7 @@ pub fn run(view: &mut View, ready: &ReadyPages, reader: &Reader, query: &Query) 
         Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
+        Query::LastParent(dir) => lookup::last_parent(view, dir),
         Query::OwnName { dir } => lookup::own_name(view, *dir),
         Query::ReachShadows { dir } => lookup::reach_shadows(view, *dir),
         Query::Outermost { dir } => lookup::outermost(view, *dir),

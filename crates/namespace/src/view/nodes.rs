@@ -1,7 +1,7 @@
 //! Inodes on top of rows: finding one wherever it has gone, who may use it, and storing it.
 
 use rankfs_proto::{
-    Caller, Core, Entry, Errno, Handle, Ino, Kind, Name, RankId,
+    Caller, Core, Entry, Errno, Handle, Ino, Kind, Level, Name, RankId,
     access::{EXECUTE, WRITE},
     ids::MAX_RANKS,
     mark,
@@ -88,14 +88,14 @@ impl Node {
     }
 
     /// Whether the caller may add a name to this directory.
-    pub fn check_add(&self, caller: &Caller) -> Step<()> {
+    pub fn check_add(&self, caller: &Caller, level: Level) -> Step<()> {
         require(!self.directory()?.removed, Errno::NotFound)?;
-        Ok(caller.may(WRITE, self.core())?)
+        Ok(caller.may(to_change_names(level), self.core())?)
     }
 
     /// Whether the caller may take `child`'s name out of this directory.
-    pub fn check_remove(&self, caller: &Caller, child: &Node) -> Step<()> {
-        caller.may(WRITE, self.core())?;
+    pub fn check_remove(&self, caller: &Caller, child: &Node, level: Level) -> Step<()> {
+        caller.may(to_change_names(level), self.core())?;
         caller.check_sticky(self.core(), child.core())?;
         child.check_not_permanent()
     }
@@ -116,6 +116,11 @@ impl Node {
         self.check_regular()?;
         require(!self.core().lacks_contents(), Errno::Io)
     }
+}
+
+/// One entry of an access list must give both rights. The level before asked for them in turn, and its changes may yet be replayed.
+fn to_change_names(level: Level) -> u16 {
+    if level >= Level::NEWEST { WRITE | EXECUTE } else { WRITE }
 }
 
 impl View<'_> {

@@ -113,6 +113,7 @@ impl Book {
 
     fn may_lend_name(&self, (dir, name): &(INodeNo, Name)) -> bool {
         !self.is_closed
+            && !self.kernel.has_statx_from_memory()
             && !self.walks.values().any(|walk| walk.must_look_up(*dir, name))
             && self.kernel.last_core(*dir).is_some_and(|core| !self.must_refuse_a_walk(&core))
     }
@@ -148,13 +149,13 @@ impl Book {
         Vec::from(self.names_in(dir)).into_iter().for_each(|id| self.doubt(id));
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.is_closed
-    }
-
     /// Returns the names that are still to be recalled.
     pub fn close(&mut self) -> Vec<INodeNo> {
         self.is_closed = true;
+        self.doubt_all()
+    }
+
+    pub fn doubt_all(&mut self) -> Vec<INodeNo> {
         let ids = Vec::from_iter(self.names.keys().copied());
         ids.iter().for_each(|&id| self.doubt(id));
         ids
@@ -215,6 +216,10 @@ impl Book {
         lent.is_being_recalled = true;
         let threads = self.on_their_way.extract_if(|_, name| *name == id).map(|(thread, _)| thread);
         Some((lent.place.clone(), threads.collect()))
+    }
+
+    pub fn give_up_recall(&mut self, id: INodeNo) {
+        self.names.get_mut(&id).into_iter().for_each(|lent| lent.is_being_recalled = false);
     }
 
     pub fn end_recall(&mut self, id: INodeNo) {

@@ -11,11 +11,19 @@ use rankfs_proto::{Attr, Name};
 use tokio::time::{sleep, timeout};
 
 use super::{Book, Loans};
-use crate::{Found, Node, callers, readers::spawn_blocking};
+use crate::{
+    Found, Node,
+    callers::{
+        self,
+        mount_points::{MountPoints, may_have_any_below},
+    },
+    readers::spawn_blocking,
+};
 
 /// The helper needs a lock after all if the kernel has dropped an entry on its way. Other recalls must not wait for that.
 const PATIENCE: Duration = Duration::from_secs(2);
 const TRIES: u32 = 3;
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Errand {
     id: INodeNo,
@@ -33,11 +41,12 @@ impl Loans {
             for thread in threads {
                 until_it_has_run(thread).await;
             }
-            if !loans.recall_by_helper(id, &place).await {
-                let kernel = loans.kernel.clone();
-                _ = spawn_blocking(move || kernel.expire_name((place.0, &place.1))).await;
+            if loans.recall_by_helper(id, &place).await || loans.recall_by_notice(id, place).await {
+                loans.book.lock().end_recall(id);
+            } else {
+                sleep(TRY_AGAIN_AFTER).await;
+                loans.book.lock().give_up_recall(id);
             }
-            loans.book.lock().end_recall(id);
             loans.recalled.notify_waiters();
         });
     }
@@ -57,6 +66,19 @@ impl Loans {
             }
         }
         false
+    }
+
+    /// Before Linux 6.2 the only notice drops the entry, so a name with mounts beneath it stays in doubt. Walks through its
+    /// directory then wait until the cache vouches for it again, or those mounts have gone.
+    async fn recall_by_notice(&self, id: INodeNo, (dir, name): (INodeNo, Name)) -> bool {
+        let (kernel, own_name) = (self.kernel.clone(), name.clone());
+        if matches!(spawn_blocking(move || kernel.expire_name((dir, &own_name))).await, Ok(true)) {
+            return true;
+        }
+        let (kernel, paths) = (self.kernel.clone(), self.kernel.directory_paths(id));
+        let points = MountPoints::default().within(kernel.device(), None).await;
+        !may_have_any_below(points.as_deref(), &paths)
+            && spawn_blocking(move || kernel.drop_name((dir, &name))).await.is_ok()
     }
 
     pub fn is_recalling(&self, thread: u32) -> bool {

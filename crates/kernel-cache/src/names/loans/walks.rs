@@ -166,12 +166,13 @@ impl Loans {
         }
     }
 
-    pub fn has_closed(&self) -> bool {
-        self.book.lock().is_closed()
+    /// A name that may no longer be lent is then taken back when its directory is next checked.
+    pub fn doubt_all(&self) {
+        self.book.lock().doubt_all();
     }
 
     /// Ends lending for good.
-    pub async fn close(self: &Arc<Self>) {
+    async fn close(self: &Arc<Self>) {
         loop {
             let recalled = self.recalled.notified();
             {

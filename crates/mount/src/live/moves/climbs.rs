@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{MAX_CHECKED_DEPTH, PATIENCE, following::Followed};
 use crate::{
-    callers::{self, Climb},
+    callers::{self, Climb, SystemCall},
     fuse::table,
     kernel_cache::names::lookups::{NextStep, Watch},
     serve::{Call, Result, Shared},
@@ -30,6 +30,7 @@ impl Call {
         if self.mount.client.snapshot().is_some() || kernel.is_the_helper(self.pid) {
             return Ok(());
         }
+        let may_be_in_a_link = kernel.has_just_found_a_link(self.pid);
         let mut following = Box::pin(self.clone().follow_first_that_has_left(start));
         let is_in_place = match timeout(PATIENCE, &mut following).await {
             Ok(is_in_place) => is_in_place,
@@ -51,8 +52,7 @@ impl Call {
             return Ok(());
         }
         let parents = kernel.possible_parents(start);
-        // The kernel may end such a call with no request about the parent, as it does an `open` with `O_PATH`.
-        if callers::climb_of(self.pid).await == Climb::AtTheEnd {
+        if self.may_end_with_a_climb(may_be_in_a_link).await {
             for &parent in &parents {
                 if !self.mount.is_parent(parent, start).await && self.may_see(parent).await {
                     return Err(Errno::Stale);
@@ -61,6 +61,14 @@ impl Call {
         }
         kernel.watch(self.pid, NextStep::Climbs { from: start, parents }).await;
         Ok(())
+    }
+
+    /// The kernel may end such a call with no request about the parent. An `open` with `O_PATH` would even keep that, so there
+    /// a path that cannot be seen counts too.
+    async fn may_end_with_a_climb(&self, may_be_in_a_link: bool) -> bool {
+        callers::climb_of(self.pid).await == Climb::AtTheEnd
+            || (may_be_in_a_link || SystemCall::of(self.pid).await.is_err())
+                && callers::stack(self.pid).await.is_none_or(|stack| stack.opens_only_a_path())
     }
 
     /// The first thing for a request for a directory's attributes, or for a change of them, which is made under its lock.
@@ -77,16 +85,16 @@ impl Call {
             callers::waiting_call(self.pid).await.zip(watch.call.as_ref()).map(|(now, then)| now == *then)
         };
         // A thread whose call is unknown may have gone on to another, in which it holds a lock.
-        let follow = async |id, is_same_call: Option<bool>| match is_same_call {
+        let follow = async |id, at_length| match at_length {
             _ if holds_a_lock => {}
-            Some(_) => _ = mount.follow_at_length(id).await,
-            None => _ = timeout(PATIENCE, mount.follow_aside(id)).await,
+            true => _ = mount.follow_at_length(id).await,
+            false => _ = timeout(PATIENCE, mount.follow_aside(id)).await,
         };
         match watch.step {
             NextStep::Climbs { from, ref parents } if parents.contains(&dir) => {
                 let is_same_call = is_same_call().await;
                 if is_same_call != Some(false) && !mount.is_parent(dir, from).await {
-                    follow(from, is_same_call).await;
+                    follow(from, is_same_call.is_some()).await;
                     return Err(Errno::Stale);
                 }
             }
@@ -94,8 +102,10 @@ impl Call {
             NextStep::Moves(id) if id != dir && !holds_a_lock => {
                 let is_same_call = is_same_call().await;
                 if is_same_call != Some(false) {
-                    if mount.kernel.is_in_doubt(id) && self.must_keep_its_id(id).await {
-                        follow(id, is_same_call).await;
+                    // Any other directory can be given a second node id, if the kernel's locks stay taken.
+                    if mount.kernel.is_in_doubt(id) {
+                        let must_succeed = self.must_keep_its_id(id).await;
+                        follow(id, must_succeed && is_same_call.is_some()).await;
                     }
                     mount.save_all_mounts().await;
                 }
@@ -153,6 +163,13 @@ impl Call {
 }
 
 impl Shared {
+    /// For a directory that has been removed, and so moves no more.
+    pub(in crate::live) async fn learn_last_parent(&self, dir: INodeNo) {
+        if let Ok(handle) = self.kernel.handle(dir) {
+            self.kernel.note_last_parent(dir, self.client.last_parent(handle).await.ok());
+        }
+    }
+
     /// False if that is unknown. The name is asked for first, since that needs no rank but the parent's.
     async fn is_parent(self: &Arc<Self>, parent: INodeNo, dir: INodeNo) -> bool {
         let kernel = &self.kernel;
@@ -162,7 +179,14 @@ impl Shared {
         {
             return true;
         }
-        let (Ok(parent), Ok(dir)) = (kernel.handle(parent), kernel.handle(dir)) else { return false };
-        self.client.parent(&Caller::root(), dir).await.is_ok_and(|found| found.handle.ino == parent.ino)
+        let (Ok(handle), Ok(parents)) = (kernel.handle(dir), kernel.handle(parent)) else { return false };
+        match self.client.parent(&Caller::root(), handle).await.map_err(Errno::from) {
+            Ok(found) => found.handle.ino == parents.ino,
+            Err(Errno::NotFound) => {
+                self.learn_last_parent(dir).await;
+                kernel.is_removed_from(parent, dir)
+            }
+            Err(_) => false,
+        }
     }
 }

@@ -25,11 +25,9 @@ const REST_IF_BUSY: Duration = Duration::from_secs(5);
 const REST_IF_OUT_OF_REACH: Duration = Duration::from_secs(60);
 const MAX_DEPTH: usize = 4096;
 const TRIES_TO_MOVE: u32 = 5;
-/// A change that waits for a dead rank keeps its lock, and others' changes must not wait with it for long.
-const LONGEST_PAUSE_IN_AN_OUTAGE: Duration = Duration::from_millis(250);
 const WIDEN_PAUSE_AFTER: Duration = Duration::from_millis(100);
-/// Those whom a pause has held back in vain go on for so long before the next.
-const BETWEEN_PAUSES: Duration = Duration::from_secs(1);
+/// Shorter than a pause in vain, so that one directory's stuck lock does not take every turn from the others.
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Followed {
@@ -88,7 +86,7 @@ impl Shared {
     pub(super) async fn follow_at_length(self: &Arc<Self>, id: INodeNo) -> Followed {
         loop {
             match self.follow_aside(id).await {
-                Followed::NotYet => sleep(BETWEEN_PAUSES).await,
+                Followed::NotYet => sleep(TRY_AGAIN_AFTER).await,
                 followed => return followed,
             }
         }
@@ -161,12 +159,11 @@ impl Shared {
             if error.raw_os_error() != Some(libc::ESTALE) {
                 return Followed::No;
             }
-            let pause = pause.get_or_insert_with(|| kernel.pauses().begin());
-            if pause.is_in_vain()
-                || self.client.knows_of_an_outage() && pause.age() > LONGEST_PAUSE_IN_AN_OUTAGE
-            {
-                return if kernel.is_in_doubt(id) { Followed::NotYet } else { Followed::No };
-            }
+            pause = pause.or_else(|| kernel.pauses().begin());
+            let Some(pause) = pause.as_ref().filter(|pause| !pause.is_in_vain()) else {
+                let is_busy = kernel.is_in_doubt(id) || !kernel.old_parents_along(path).is_empty();
+                return if is_busy { Followed::NotYet } else { Followed::No };
+            };
             let mut covered = kernel.old_parents_along(path);
             // A `chmod` or a `touch` of the old parent takes its lock too, after a walk that ends in the directory above.
             if pause.age() > WIDEN_PAUSE_AFTER {

@@ -15,8 +15,11 @@ use tokio::time::timeout;
 
 use super::{PATIENCE, following::Followed};
 use crate::{
-    callers::{self, Stack, mount_points::Point},
-    kernel_cache::{Found, Node, Place, alias_of},
+    callers::{
+        self, Stack,
+        mount_points::{Point, may_have_any_below},
+    },
+    kernel_cache::{Found, Node, Place, alias_of, names::lookups::NextStep},
     serve::{Call, Shared},
     succession::Chore,
 };
@@ -49,8 +52,10 @@ impl Call {
         };
         let mut must_stay = true;
         if let Some(inside) = self.mount.mounts_inside(id, since).await {
-            must_stay = !is_deleted && !inside.is_empty();
-            for path in &inside {
+            // The helper may be bringing one of those very directories here, and must not wait for itself.
+            let is_the_helper = kernel.is_the_helper(self.pid);
+            must_stay = (is_the_helper || !is_deleted) && !inside.is_empty();
+            for path in inside.iter().filter(|_| !is_the_helper) {
                 must_stay |= !self.mount.save_mount_that_has_left(id, path).await;
             }
         }
@@ -98,6 +103,10 @@ impl Call {
         }
         let found = Found { node: Node::Departed(id), ..Found::new(dir, Name::new(name), attr) };
         kernel.note_misled(self.pid, &found, callers::waiting_call(self.pid).await);
+        // Its second walk is its last, and what has the name now may have to be moved too.
+        if !is_empty && !kernel.is_the_helper(self.pid) {
+            kernel.watch(self.pid, NextStep::Moves(id)).await;
+        }
         OldName::Mislead(Box::new(found))
     }
 
@@ -208,9 +217,4 @@ impl Shared {
         }
         true
     }
-}
-
-fn may_have_any_below(points: Option<&[Point]>, paths: &[PathBuf]) -> bool {
-    points
-        .is_none_or(|points| points.iter().any(|point| paths.iter().any(|path| point.path.starts_with(path))))
 }

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use rankfs_admin::output::OutputClosed;
-use rankfs_client::Paths;
+use rankfs_client::{Paths, protections::Protections};
 use rankfs_proto::{Caller, Entry, Errno};
 use rustix::{
     fs::{FileType, Mode},
@@ -104,7 +104,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     umask(mask);
     let caller = Caller { umask: mask.bits() as u16, ..rankfs_client::current_user() };
     let credential = args.credential.as_deref().unwrap_or_else(|| session::default_credential(dir));
-    session::run(dir, credential, caller, async |fs| perform(fs, args.operation).await).await
+    let perform =
+        async |fs: &Paths| perform(&fs.clone().with(Protections::of_this_machine()), args.operation).await;
+    session::run(dir, credential, caller, perform).await
 }
 
 async fn perform(fs: &Paths, operation: Operation) -> Result<()> {
