@@ -45,10 +45,17 @@ def the_library_links_only_what_the_kernel_would(cluster, _a, b):
 @case("H3212")
 def the_library_falls_for_nothing_that_is_planted_in_a_sticky_directory(cluster, _a, b):
     shell(b, f"install -d -m 1777 tmp; install -d -o {BOB} home"), shell(b, "echo kept > home/file; touch tmp/own", BOB)
-    shell(b, "ln -s ../home/file tmp/link; ln -s ../home tmp/way; echo kept > tmp/planted; chmod 666 tmp/planted", ALICE)
+    shell(
+        b, "ln -s ../home/file tmp/link; ln -s ../home tmp/way; echo kept > tmp/planted; chmod 666 tmp/planted", ALICE
+    )
     making = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
     refused = [(b"tmp/link", os.O_WRONLY | os.O_TRUNC), (b"tmp/link", making), (b"tmp/planted", making)]
-    allowed = [(b"tmp/way/file", os.O_RDONLY), (b"tmp/planted", os.O_WRONLY), (b"tmp/own", making), (b"tmp/new", making)]
+    allowed = [
+        (b"tmp/way/file", os.O_RDONLY),
+        (b"tmp/planted", os.O_WRONLY),
+        (b"tmp/own", making),
+        (b"tmp/new", making),
+    ]
     show_settings(cluster, symlinks=1, regular=1)
     seen = by_the_library(cluster, [("open", *it, 0o644) for it in refused + allowed])
     seen += [(b / name).read_text() for name in ("home/file", "tmp/planted")]
@@ -58,7 +65,11 @@ def the_library_falls_for_nothing_that_is_planted_in_a_sticky_directory(cluster,
 @case("H3213")
 def two_groups_rights_do_not_add_up_to_changing_a_directory(cluster, _a, b):
     shell(b, "mkdir -m 755 shared; touch shared/result; setfacl -m group:2001:r-x,group:2002:rw- shared")
-    calls = [("mkdir", b"shared/mine", 0o755), ("unlink", b"shared/result"), ("rename", b"shared/result", b"shared/new")]
+    calls = [
+        ("mkdir", b"shared/mine", 0o755),
+        ("unlink", b"shared/result"),
+        ("rename", b"shared/result", b"shared/new"),
+    ]
     seen, mount = by_the_library(cluster, calls, [2001, 2002]), mount_with(cluster, "plain", "noacl")
     seen.append(result_of(0, lambda: (become(BOB, [2001, 2002]), os.mkdir(mount / "shared/mine"))))
     return seen == ["EACCES"] * 4, seen

@@ -14,9 +14,14 @@ ls merged; cat merged/key"""
 
 @case("H3206")
 def an_overlay_does_not_open_a_closed_directory_of_a_sealed_mount(cluster, a, _b):
-    shell(a, f"mkdir -p tools/closed; cd tools; echo secret > closed/key; chmod 750 closed; setfacl -m u:{OWNER}:rx closed")
+    shell(
+        a,
+        f"mkdir -p tools/closed; cd tools; echo secret > closed/key; chmod 750 closed; setfacl -m u:{OWNER}:rx closed",
+    )
     must(cluster, "seal", a / "tools"), (cluster.folder / "scratch").mkdir()
-    script = OVERLAY.format(cluster.folder / "scratch", mount_with(cluster, "tools", "sealed", "root=/tools") / "closed")
+    script = OVERLAY.format(
+        cluster.folder / "scratch", mount_with(cluster, "tools", "sealed", "root=/tools") / "closed"
+    )
 
     def through_an_overlay(user):
         command = ["unshare", "-Urm", "sh", "-c", script]
