@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from library.damage import without_standbys
-from library.processes import stopped
+from library.processes import outcome_within, stopped
 from library.rig import case, expected_to_fail, on, staged, sync
 from library.rings import FullRing
 from library.space import OUTPUT, leave_room, small_pool
@@ -202,6 +202,44 @@ def a_script_that_polls_keeps_its_order_under_timeout(cluster, a, b):
 def a_script_that_polls_for_a_step_in_a_session_keeps_its_order(cluster, a, b):
     line = by_python("run('STEP', start_new_session=True); run('mkdir new')")
     return keeps_its_order(cluster, a, b, line, KILLS_ITSELF)
+
+
+@case("A3439")
+@expected_to_fail
+@on(without_standbys)
+def the_removal_of_an_input_follows_a_killed_step(cluster, a, b):
+    """If it comes first and the node dies, the input and the output are both lost."""
+    (a / "input").write_text("input"), sync(a / "input")
+    return keeps_its_order(cluster, a, b, "STEP; rm input", KILLS_ITSELF)
+
+
+@case("A3440")
+@expected_to_fail
+@on(without_standbys)
+def a_task_that_runs_beside_a_killed_one_does_not_wait_for_it(cluster, a, b):
+    """They share a process group, as under `xargs -P`."""
+    holder, turn = far_folder(cluster, a), a.parent / "turn"
+    line = f"(until [ -e {turn} ]; do sleep 0.1; done; mkdir sibling) & STEP; wait"
+    with script(a, line, KILLS_ITSELF) as (_, go), paused(holder):
+        go(), time.sleep(WATCHED_FOR), turn.touch()
+        has_gone_on = soon((b / "sibling").exists, 8)
+    return has_gone_on, f"the other task went on while the killed one's rank was down: {has_gone_on}"
+
+
+@case("A3441")
+@expected_to_fail
+@on(without_standbys)
+def a_schedulers_unlock_does_not_wait_for_its_tasks_rank(cluster, a, _):
+    """This process is the scheduler. Its task wrote before the lock was taken, and the lock is only a shared one."""
+
+    def query():
+        fcntl.lockf(state, fcntl.LOCK_SH), fcntl.lockf(state, fcntl.LOCK_UN)
+
+    holder = far_folder(cluster, a)
+    (a / "state").touch(), sync(a / "state")
+    with open(a / "state", "r+b") as state, script(a, "STEP", KILLS_ITSELF), paused(holder):
+        outcome = outcome_within(query, within=8)
+    return outcome == "ok", f"a lock and an unlock at a healthy rank, while the task's is down: {outcome}"
 
 
 @case("A3062")
