@@ -8,8 +8,8 @@ State: mended
 
 **Cause.** The bytes were accepted, and the sync that followed in the same call failed.
 
-**Mend.** No append is ever accepted before its commit. One whose first parts have been answered waits for room, and any other is withdrawn at any error. Once an append is committed, only its own safety is waited for, so other bytes cannot fail it. The library moves its position after the sync.
+**Mend.** No synchronous append is accepted before its commit. One whose first parts have been answered waits for room, and any other is withdrawn at any error. Once an append is committed, only its own safety is waited for, so other bytes cannot fail it. The library moves its position after the sync.
 
-**Test.** The two cases of this number in `cases/contents/own_writers.py` fail on 0.3.0.
+**Test.** The two cases of this number in `cases/contents/own_writers.py` that are synchronous fail on 0.3.0. The third shows that a plain append does not wait ([journal 661](661-every-byte-has-its-own-writer.md)).
 
-**Cost.** An append that the kernel has cut waits for room if the store fills with no warning between its parts. It can be killed. A placed write whose sync fails may still land later, at its own place, as on a local disk.
+**Cost.** A synchronous append that the kernel has cut waits for room if the store refuses it with no warning. It can be killed, and an `rm` of its file on that node waits behind it. A placed write whose sync fails may still land later, at its own place, as on a local disk.

@@ -17,7 +17,7 @@ from library.damage import NEW, damage_output, without_standbys
 from library.mounts import ask
 from library.processes import holding, start, stopped
 from library.rig import MIB, case, create, fails, on, staged, sync
-from library.space import OUTPUT, leave_room, make_room, small_pool, waits_for_room
+from library.space import OUTPUT, can_clean_up_after, leave_room, make_room, small_pool, waits_for_room
 from library.waiting import soon
 
 LOG = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -246,6 +246,15 @@ def a_refused_synchronous_write_does_not_move_the_librarys_position(cluster, a, 
     library, fs = connect(cluster)
     journal = library.rankfs_open(fs, b"/journal", os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o644)
     return lands_once(cluster, b / "journal", lambda it: max(library_write(library, fs, journal, bytes(it)), 0), MIB)
+
+
+@case("B3058")
+@on(small_pool)
+def a_job_that_fills_the_store_by_long_appends_gets_the_error_and_can_clean_up(cluster, a, b):
+    leave_room(cluster)
+    append = "os.write(log, memoryview(mmap.mmap(-1, 100 + 2**20))[100:])"
+    program = f"import mmap, os; log = os.open('log', {LOG}); [{append} for _ in range(100)]"
+    return can_clean_up_after(a, program)
 
 
 @case("A3059")

@@ -26,7 +26,7 @@ pub enum Op {
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// The same for bytes that their program has been told are written. A full store does not refuse them. If they cannot be held, it waits.
-    WriteAccepted { opening: OpeningId, caller: Caller, offset: u64, data: Bytes },
+    WriteAccepted { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// The same for stores through a mapping, which never make the file longer.
     WriteBack { opening: OpeningId, caller: Caller, offset: u64, data: Bytes },
     /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before

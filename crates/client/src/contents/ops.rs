@@ -217,11 +217,11 @@ impl Contents {
         let mut running = self.ops.remove(&id).expect("it was just there");
         let (run, nothing) = (&mut running, |()| Done::Nothing);
         let result = match run.op.clone() {
-            Op::WriteBack { opening, caller, offset, data }
-            | Op::WriteAccepted { opening, caller, offset, data } => {
+            Op::WriteBack { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), Some(offset), &data).map(nothing)
             }
-            Op::Write { opening, caller, offset, data } => {
+            Op::Write { opening, caller, offset, data }
+            | Op::WriteAccepted { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data, .. } => self.append(client, run, (opening, &caller), &data),

@@ -181,7 +181,7 @@ impl File {
     }
 
     /// For a write that it is too late to refuse. See [`Op::WriteAccepted`].
-    pub async fn write_accepted(&self, writer: &Caller, offset: u64, data: Bytes) -> Result<()> {
+    pub async fn write_accepted(&self, writer: &Caller, offset: Option<u64>, data: Bytes) -> Result<()> {
         self.run(Op::WriteAccepted { opening: self.opening, caller: writer.clone(), offset, data }).await
     }
 

@@ -298,7 +298,7 @@ impl Script {
                 // A scheduler would have given the writer a group too.
                 above_writer == 0 || kills::may_await_a_child(parent)?
             } else {
-                kills::runs_nothing_but(parent, &both)?
+                caller.uid == self.writer.uid && kills::runs_nothing_but(parent, &both)?
             };
             if !is_run_as_a_step || !kills::may_be_younger_than(child, written_at.elapsed())? {
                 return Ok(false);

@@ -56,6 +56,8 @@ struct Unfinished {
     pid: u32,
     /// The append is its own, whoever comes to finish it.
     writer: Caller,
+    /// It must be safe when it returns.
+    syncs: bool,
     call: Transfer,
     bytes: Vec<u8>,
     /// The offset that the kernel will give the next part.
@@ -104,7 +106,7 @@ impl Call {
                 let taking = async {
                     let _turn = self.mount.kernel.turn_to_write(open.id).await;
                     open.file
-                        .write_accepted(&self.caller, offset, data.clone())
+                        .write_accepted(&self.caller, Some(offset), data.clone())
                         .await
                         .map(|()| Placement::AtOffset)
                 };
@@ -150,6 +152,7 @@ impl Call {
                 writes.unfinished = Some(Unfinished {
                     pid: self.pid,
                     writer: self.caller.clone(),
+                    syncs: how.syncs || self.mount.client.is_synchronous(),
                     call: call.clone(),
                     bytes: data.to_vec(),
                     next: end,
@@ -267,11 +270,17 @@ impl Call {
         open.file.write_as(Some(&self.caller), offset, data).await
     }
 
-    /// Its first parts have been answered, so it can no longer be refused, and waits for room.
+    /// Its first parts have been answered, so it can no longer be refused. If the store is full it is held like any accepted
+    /// write, and the next one gives the error. Only a synchronous one waits for room, since the file's `rm` waits behind that.
     async fn finish_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {
-        if let Some(Unfinished { writer, bytes, .. }) = mem::take(&mut writes.unfinished) {
-            let _turn = self.mount.kernel.turn_to_write(open.id).await;
-            let appended = open.file.append_as(&writer, bytes.into(), true).await;
+        if let Some(Unfinished { writer, syncs, bytes, .. }) = mem::take(&mut writes.unfinished) {
+            let (_turn, bytes) = (self.mount.kernel.turn_to_write(open.id).await, Bytes::from(bytes));
+            let appended = match open.file.append_as(&writer, bytes.clone(), syncs).await {
+                Err(Errno::NoSpace | Errno::OverQuota) if !syncs => {
+                    open.file.write_accepted(&writer, None, bytes).await
+                }
+                appended => appended.map(drop),
+            };
             writes.failure = writes.failure.or(appended.err());
         }
         writes.failure.map_or(Ok(()), Err)
