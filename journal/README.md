@@ -121,6 +121,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 527 [A shorter replay, and a journal that is still slow to fill](527-a-shorter-replay.md)
 - 529 [The waits that break "other ranks keep serving"](529-waits-that-break-other-ranks-keep-serving.md)
 - 585 [Storms, replays and writes in a row: the last tuning](585-storms-replays-and-writes-in-a-row.md)
+- 651 [A successor's second, and how a node with pages hears of it](651-a-successors-second.md)
+- 652 [Every timer whose end lets somebody go on](652-every-timer-that-lets-somebody-go-on.md)
 
 ## Caches and leases
 - 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
@@ -164,6 +166,12 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 516 [A job's own log is buffered under a lease](516-a-jobs-own-log.md)
 - 517 [Locks are taken ahead of an owner that strides](517-locks-ahead-of-a-stride.md)
 - 518 [The helper reads ahead of a stream](518-reading-ahead-of-a-stream.md)
+- 650 [No log is buffered](650-no-log-is-buffered.md)
+- 660 [# Who waits for a killed step's output](660-who-waits-for-a-killed-step.md)
+- 661 [# Every buffered byte has its own writer](661-every-byte-has-its-own-writer.md)
+- 670 [The helper's errands: one enum, one queue, and no failure as an answer](670-the-helpers-errands.md)
+- 671 [How far the spill's disk is trusted](671-trusting-the-local-disk.md)
+- 672 [io_uring's position on older kernels](672-a-rings-position.md)
 
 ## The mount and the kernel
 - 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
@@ -217,6 +225,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 624 [Tuning a trip, and what no tuning reaches](624-tuning-a-trip.md)
 - 633 [What is left of a call's time](633-what-is-left-of-a-calls-time.md)
 - 641 [A crate for the kernel's cache](641-a-crate-for-the-kernels-cache.md)
+- 690 [# Following a move on a busy node](690-following-a-move-on-a-busy-node.md)
+- 691 [# No answer detaches a mount](691-no-answer-detaches-a-mount.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -246,6 +256,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 556 [Backups with contents](556-backups-with-contents.md)
 - 557 [What has changed between two snapshots](557-what-has-changed.md)
 - 609 [Where a backup's time goes](609-where-a-backups-time-goes.md)
+- 680 [Fencing the commands that delete](680-fencing-the-commands-that-delete.md)
+- 681 [Late requests in S3](681-late-requests-in-s3.md)
+- 682 [Only proved losses](682-only-proved-losses.md)
 
 ## Access and sharing a site
 - 27 [Attacking a credential](27-attacking-a-credential.md)
@@ -285,6 +298,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 540 [One level for the cluster](540-one-level-for-the-cluster.md)
 - 541 [An upgrade between two real builds](541-an-upgrade-between-two-builds.md)
 - 616 [A newcomer deploys, upgrades and restores from the documents](616-a-newcomers-trial.md)
+- 700 [A command takes a name only if the rank finds it at its path](700-commands-take-only-what-was-meant.md)
+- 701 [No one wall clock dates a file](701-one-time-for-the-cluster.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -321,6 +336,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 593 [The last run at full size](593-the-last-run-at-full-size.md)
 - 625 [The last code against `bec01b4e` and `a428e2f`](625-the-last-code-against-the-earlier-ones.md)
 - 626 [Benchmark runs up to `968c2e3c`](626-benchmark-runs-up-to-968c2e3c.md)
+- 702 [What the mends of writes, leases, names and commands cost](702-what-these-mends-cost.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -581,6 +597,46 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A2783 | [Two restores onto empty pools give the same names](bug-A2783-two-restores-give-the-same-names.md) | mended |
 | A2785 | [Two backups ask for the same snapshot](bug-A2785-two-backups-ask-for-one-snapshot.md) | mended |
 | A2786 | [A lower `--keep` trusts a damaged folder](bug-A2786-a-lower-keep-trusts-a-damaged-folder.md) | mended |
+| A3000 | [A handover loses a log's last line](bug-A3000-a-handover-loses-a-logs-line.md) | mended |
+| A3001 | [A silent reader loses a healthy job's log line](bug-A3001-a-silent-follower-loses-a-logs-line.md) | mended |
+| A3002 | [A silent rack loses healthy nodes' log lines](bug-A3002-a-silent-rack-loses-a-logs-line.md) | mended |
+| A3003 | [A second writer's first write hides a log's lines](bug-A3003-a-write-in-place-hides-a-logs-lines.md) | mended |
+| A3004 | [A second writer overwrites a paused node's log line](bug-A3004-a-second-writer-overwrites-a-paused-logs-line.md) | mended |
+| A3005 | [A live job's log lines are dropped, and a killed job's follow its rerun's](bug-A3005-a-live-jobs-log-lines-are-dropped.md) | mended |
+| A3050 | [A job that exits with 0 beside a thread in `close` leaves its output short](bug-A3050-a-clean-exit-counts-as-a-kill.md) | mended |
+| A3051 | [`done` comes before the output of a step that a signal has ended](bug-A3051-done-comes-before-a-killed-steps-output.md) | mended, but for [A3061](bug-A3061-a-script-that-looks-like-a-scheduler.md) |
+| A3052 | [A killed sibling makes a living process lose a synced append](bug-A3052-a-killed-sibling-loses-a-live-append.md) | mended |
+| A3053 | [An error that the program never had ends its exit's wait for room](bug-A3053-anothers-error-ends-a-wait-for-room.md) | mended |
+| A3054 | [On a full store, `rankfs_disconnect` frees a lock before its bytes have landed](bug-A3054-a-disconnect-frees-its-lock-early.md) | mended |
+| A3055 | [Replacing a mount drops the bytes that it holds for damage](bug-A3055-a-replacement-drops-held-bytes.md) | mended |
+| A3056 | [A killed job leaves a torn record in a log](bug-A3056-a-killed-append-is-torn.md) | mended |
+| A3057 | [A killed job's write undoes its rerun's mode and time](bug-A3057-a-late-write-undoes-its-reruns-attributes.md) | mended from level 3 on |
+| A3059 | [An unlock keeps back what a child wrote before the lock was taken](bug-A3059-an-unlock-keeps-back-a-childs-writes.md) | mended |
+| A3060 | [A `close` overtakes a write by io_uring](bug-A3060-a-close-overtakes-an-io-uring-write.md) | mended |
+| A3061 | [`done` can pass a killed step whose script looks like a scheduler](bug-A3061-a-script-that-looks-like-a-scheduler.md) | open |
+| A3062 | [A step that waits for a killed one holds up strangers behind the kernel's locks](bug-A3062-a-step-that-waits-holds-up-strangers.md) | open |
+| A3103 | [Stores are dropped, and `close` and the unlock succeed](bug-A3103-a-write-back-fails-in-silence.md) | mended |
+| A3104 | [A write that the local disk drops loses synced stores](bug-A3104-a-failed-local-disk-loses-synced-stores.md) | mended |
+| A3109 | [A keeper that cannot fork leaves old pages](bug-A3109-a-keeper-that-cannot-fork-leaves-old-pages.md) | mended |
+| A3111 | [On a full store, a job exits ahead of its held stores](bug-A3111-a-job-exits-ahead-of-its-held-stores.md) | mended |
+| A3112 | [A direct write by io_uring lands in the wrong place](bug-A3112-a-rings-write-lands-in-the-wrong-place.md) | mended |
+| A3114 | [A replacement of a mount loses another node's synced store](bug-A3114-a-replacement-loses-a-synced-store.md) | mended |
+| A3117 | [A job that is being looked at exits ahead of its stores](bug-A3117-a-watched-job-exits-ahead-of-its-stores.md) | mended |
+| A3118 | [A killed job's stores land on its rerun's, if its exit has not waited for them](bug-A3118-a-killed-jobs-stores-land-on-its-reruns.md) | open |
+| A3300 | [`fs rm -r` empties a directory that a user has moved to safety](bug-A3300-fs-rm-follows-a-moved-directory.md) | mended |
+| A3301 | [`fs mv` replaces a link that it has refused to follow](bug-A3301-fs-mv-replaces-a-refused-link.md) | mended |
+| A3302 | [An import replaces files in a directory that a user has moved away](bug-A3302-import-follows-a-moved-directory.md) | mended |
+| A3303 | [An import replaces an open file that a listing has brought](bug-A3303-import-replaces-an-open-listed-file.md) | mended |
+| A3304 | [`fs mv` overwrites what it has just moved](bug-A3304-fs-mv-overwrites-what-it-has-moved.md) | mended |
+| A3306 | [A purge takes a user's numeric name for another's id](bug-A3306-a-numeric-name-is-taken-for-a-uid.md) | mended |
+| A3309 | [An import brings back removed names after a run at which the source lacked them](bug-A3309-import-brings-back-removed-names.md) | mended |
+| A3313 | [A purge from a machine whose clock is ahead takes every file](bug-A3313-a-fast-clock-purges-every-file.md) | mended |
+| A3314 | [A machine whose clock is behind gets fresh files purged](bug-A3314-a-slow-clock-gets-fresh-files-purged.md) | mended |
+| A3419 | [A killed job's write can land on its killed rerun's, if that had the file open](bug-A3419-a-killed-rerun-that-had-the-file-open.md) | open |
+| A3436 | [On a full store some calls cannot be killed, and a killed job's locks stay](bug-A3436-a-full-store-keeps-killed-jobs.md) | open |
+| A3439 | [A removal passes a killed step, so its input and its output can both be lost](bug-A3439-a-removal-passes-a-killed-step.md) | open |
+| A3440 | [A killed task holds up the tasks that run beside it](bug-A3440-a-killed-task-holds-up-its-siblings.md) | open |
+| A3441 | [A scheduler's unlock waits for the ranks at which its tasks have written](bug-A3441-a-schedulers-unlock-waits-for-its-tasks.md) | open |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -723,10 +779,25 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2443 | [Thousands of files that are open for reading and writing stall a mount](bug-B2443-many-open-files-stall-a-mount.md) | mended |
 | B2540 | [Reading back the end of a growing file sleeps for 6.6 ms](bug-B2540-reading-back-a-growing-file-sleeps.md) | mended |
 | B2541 | [Behind a slow link, `cat` of a busy log does not end](bug-B2541-cat-of-a-busy-log-never-ends.md) | mended |
-| B2560 | [Each line of a job's log waits for its rank](bug-B2560-each-line-of-a-log-waits-for-its-rank.md) | mended |
+| B2560 | [Each line of a job's log waits for its rank](bug-B2560-each-line-of-a-log-waits-for-its-rank.md) | open |
 | B2561 | [A cold stream is read at a third of tmpfs's rate, and at a sixth with `O_RDWR`](bug-B2561-a-cold-stream-is-slow.md) | mended |
-| B2701 | [A killed job's write to a mapped page lands after its lock has gone](bug-B2701-a-killed-write-lands-after-its-lock.md) | open |
+| B2701 | [A killed job's write to a mapped page lands after its lock has gone](bug-B2701-a-killed-write-lands-after-its-lock.md) | mended |
 | B2800 | [A job that ends with many locks and thousands of files stalls its mount](bug-B2800-unlocks-beside-thousands-of-files.md) | partly mended |
+| B3010 | [After a handover, a write passes a node's pages at once](bug-B3010-a-handover-lets-a-write-pass-pages.md) | mended |
+| B3011 | [After a silent rack, healthy nodes show old pages](bug-B3011-a-silent-rack-leaves-old-pages.md) | mended |
+| B3012 | [A recall lapses before it has left its rank](bug-B3012-a-recall-lapses-before-it-has-left.md) | mended |
+| B3013 | [A node that has missed one recall is passed at once ever after](bug-B3013-a-node-stays-deaf-after-it-is-back.md) | mended |
+| B3058 | [A synchronous write that was refused lands all the same, and so twice](bug-B3058-a-refused-synchronous-write-lands-twice.md) | mended |
+| B3101 | [A read shows zeros when the helper cannot run](bug-B3101-a-read-shows-zeros-when-the-helper-fails.md) | mended |
+| B3105 | [A stalled local disk stops the whole mount](bug-B3105-a-stalled-local-disk-stops-the-mount.md) | mended |
+| B3106 | [A full local disk stops jobs that map nothing](bug-B3106-a-full-local-disk-stops-every-user.md) | mended |
+| B3110 | [An append is torn when the mount lacks descriptors](bug-B3110-an-append-is-torn-when-the-mount-lacks-descriptors.md) | mended |
+| B3113 | [A direct read by io_uring gives bytes past the end](bug-B3113-a-ring-reads-past-the-end.md) | mended |
+| B3115 | [`copy_file_range` stops at an old end](bug-B3115-copy-file-range-stops-at-an-old-end.md) | partly mended |
+| B3116 | [`sendfile` to a direct descriptor is refused](bug-B3116-sendfile-to-a-direct-descriptor-is-refused.md) | mended |
+| B3412 | [A write is dated before other nodes could see it, so `make` keeps a stale output](bug-B3412-a-write-is-dated-before-it-shows.md) | open |
+| B3418 | [An append of over 1 MiB is torn by another node's](bug-B3418-an-append-of-over-a-mebibyte-is-torn.md) | open |
+| B3420 | [DuckDB loses commits if several nodes open one database in turn](bug-B3420-duckdb-loses-commits.md) | open |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -857,7 +928,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1414 | [Sealing a tree breaks the containers that use it](bug-C1414-a-seal-breaks-running-containers.md) | mended |
 | C1417 | [`cp -p` and `setfacl` give EIO in an overlay](bug-C1417-setting-a-list-in-an-overlay-gives-eio.md) | mended |
 | C1418 | [An overlay's copy-up strips set-id bits and capabilities](bug-C1418-a-copy-up-strips-set-id-bits.md) | mended |
-| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | mended |
+| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | mended, but for a wrong refusal that guards against a loss |
 | C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | mended |
 | C1516 | [A program that has ended gives ETXTBSY, if its node is silent and a writer was refused before](bug-C1516-an-ended-program-gives-etxtbsy.md) | mended |
 | C1517 | [A call from a C++ `thread_local`'s destructor aborts the program](bug-C1517-a-threads-destructor-aborts-the-program.md) | mended |
@@ -896,13 +967,34 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C2562 | [Each lock of a stride waits for the journal](bug-C2562-each-piece-of-a-stride-waits-for-the-journal.md) | mended |
 | C2564 | [A log's buffered lines undo a time that another node has set since](bug-C2564-buffered-lines-undo-a-later-time.md) | mended |
 | C2520 | [A busy directory's old mode lets a walk through](bug-C2520-an-old-mode-lets-a-walk-through.md) | mended |
-| C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | mended, unless the helper cannot reach the directory |
-| C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | mended. It is the price of `-o hide_groups` |
+| C2521 | [A busy directory's old mode refuses a walk](bug-C2521-an-old-mode-refuses-a-walk.md) | mended, for a mount that has `CAP_DAC_OVERRIDE` |
+| C2681 | [A hidden group shows](bug-C2681-a-hidden-group-shows.md) | mended, but for mounts with `-o hide_groups` |
 | C2683 | [A remount says "busy" though no file is open](bug-C2683-a-remount-is-busy.md) | mended |
 | C2760 | [An old mode judges a busy file that is reached with no look-up](bug-C2760-an-old-mode-judges-a-file-with-no-look-up.md) | mended |
 | C2840 | [A silent node that follows its own log holds a rerun up for two seconds](bug-C2840-a-followed-log-costs-two-seconds.md) | mended |
 | C2841 | [`..` leads to the old parent for a second after a call that ends with a look-up](bug-C2841-dot-dot-is-old-after-a-look-up.md) | mended |
 | C2842 | [A listing undoes a time of access that another node sets just after it](bug-C2842-a-listing-undoes-a-later-time.md) | open |
+| C3020 | [A write that is queued on a slow link lands under the lock's next holder](bug-C3020-a-queued-write-lands-under-the-next-holder.md) | mended |
+| C3021 | [A move or a takeover lets a newcomer pass a lock's whole queue](bug-C3021-a-newcomer-passes-a-locks-queue.md) | partly mended |
+| C3022 | [A process that holds no lock gets EDEADLK in a takeover](bug-C3022-a-kept-lock-makes-a-false-deadlock.md) | mended |
+| C3023 | [A `chmod` hides a program's use from other nodes](bug-C3023-a-chmod-hides-a-programs-use.md) | partly mended |
+| C3200 | [`..` leads to the old parent on a busy node](bug-C3200-dot-dot-leads-to-the-old-parent-on-a-busy-node.md) | mended |
+| C3202 | [`..` of a directory that was moved and then removed is its old parent](bug-C3202-dot-dot-of-a-moved-and-removed-directory.md) | mended |
+| C3203 | [A moved directory with a bind or a lock gives ESTALE on a busy node](bug-C3203-a-moved-directory-with-a-bind-gives-estale.md) | mended |
+| C3208 | [One user's deep `chroot` blocks renamed files on its node](bug-C3208-a-deep-root-blocks-renamed-files.md) | mended |
+| C3210 | [A `statx` from the kernel's memory shows old times, 1970 and two links](bug-C3210-statx-from-memory-shows-made-up-counts.md) | mended for a path, and open for a descriptor with `O_PATH` |
+| C3216 | [A directory with a bind that takes its parent's name hangs its jobs](bug-C3216-a-directory-that-takes-its-parents-name-hangs.md) | mended |
+| C3217 | [A pause for a move holds up the whole node](bug-C3217-a-pause-holds-up-bystanders.md) | mended |
+| C3315 | [One job's files are dated out of order](bug-C3315-one-jobs-files-are-dated-by-two-clocks.md) | mended |
+| C3322 | [A lock fails with E2BIG where many others have been released](bug-C3322-a-lock-fails-among-many-released-ones.md) | mended |
+| C3414 | [`rankfs limit --job` does not bind a task of an array by its own number](bug-C3414-a-limit-misses-an-arrays-task.md) | open |
+| C3421 | [A program of the C library that ends by `pthread_exit` stays for ever](bug-C3421-a-program-outlives-its-last-thread.md) | open |
+| C3422 | [The C library overflows a small stack](bug-C3422-the-library-overflows-a-small-stack.md) | open |
+| C3423 | [A wait for a lock goes on after a handler has jumped out of it](bug-C3423-a-lock-wait-outlives-a-jump.md) | open |
+| C3424 | [A child that is forked during another thread's first connection hangs](bug-C3424-a-fork-during-the-first-connection.md) | open |
+| C3425 | [A child that has its ancestor's process number hangs in the C library](bug-C3425-a-child-with-its-parents-number-hangs.md) | open |
+| C3426 | [On RADOS, the C library aborts or hangs under a limit on address space](bug-C3426-a-limit-on-address-space-aborts-a-program.md) | open |
+| C3437 | [A child that closes its inherited descriptors is aborted by the C library, or loses its own data](bug-C3437-a-childs-library-uses-a-closed-descriptor.md) | open |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -939,6 +1031,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D1753 | [A drain that has closed keeps a full store full](bug-D1753-a-closed-drain-keeps-a-full-store-full.md) | mended |
 | D1756 | [A large file that a drain has half moved is not freed on a full store](bug-D1756-a-half-moved-file-keeps-a-full-store-full.md) | mended |
 | D2162 | [Removing a sealed tree changes times of access in another](bug-D2162-a-sealed-trees-removal-changes-anothers-times.md) | mended |
+| D3207 | [Removing a sealed tree strips a running container's binds](bug-D3207-removing-a-sealed-tree-strips-a-container.md) | mended |
+| D3305 | [`seal --remove` takes a path that has two meanings](bug-D3305-seal-takes-an-ambiguous-path.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -1060,6 +1154,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E2251 | [`status` says healthy while `cp` waits for the dead runner of a program that has moved](bug-E2251-healthy-while-a-moved-programs-writer-waits.md) | mended |
 | E2500 | [A deposed holder takes a deleted pack for damaged](bug-E2500-a-deposed-holder-takes-a-deleted-pack-for-damaged.md) | mended |
 | E2784 | [The warning of an old backup can fall silent](bug-E2784-the-last-backup-is-forgotten.md) | mended |
+| E3169 | [A repair gives up a block that an OSD which is down still has](bug-E3169-a-repair-gives-up-what-a-down-osd-has.md) | mended |
+| E3310 | [Two first quotas at once bind nobody](bug-E3310-two-quota-commands-lift-the-quota.md) | mended |
+| E3311 | [Two changes of one quota at once undo a limit](bug-E3311-two-quota-commands-undo-a-limit.md) | mended |
+| E3319 | [The health check revives a job that was cancelled after it had listed them](bug-E3319-health-check-goes-by-an-old-list.md) | mended |
+| E3401 | [A large write over a slow link to Ceph never ends](bug-E3401-a-large-write-over-a-slow-link-never-ends.md) | open |
+| E3407 | [With Ceph's manager dead, small files fill the reserve, and nothing can be deleted](bug-E3407-a-dead-manager-hides-a-full-ceph.md) | open |
+| E3408 | [A new CRUSH rule gives jobs ENOSPC on an empty Ceph](bug-E3408-a-new-crush-rule-gives-enospc.md) | open |
+| E3435 | [`status` is silent about a lost older segment of a journal](bug-E3435-status-misses-a-lost-segment.md) | open |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -1122,6 +1224,25 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F2159 | [A copy of a backup's folder passes for the original, if it has its path and number](bug-F2159-a-copy-passes-for-its-backup-folder.md) | mended |
 | F2161 | [A repair that remakes a sealed tree's top leaves parts of the tree unreadable](bug-F2161-a-repair-leaves-a-sealed-tree-with-two-seals.md) | mended |
 | F2787 | [A restore cannot keep a store that a repair has passed](bug-F2787-a-restore-cannot-keep-a-repaired-store.md) | mended |
+| F3150 | [A stalled restore wakes, and erases what its rerun has made](bug-F3150-a-stalled-restore-erases-its-rerun.md) | mended |
+| F3151 | [A stalled restore erases a cluster that was started meanwhile](bug-F3151-a-restore-erases-a-cluster-that-was-started.md) | mended |
+| F3152 | [A failed read counts as a loss](bug-F3152-a-failed-read-counts-as-a-loss.md) | mended |
+| F3153 | [A sound backup is given up for a damaged one](bug-F3153-a-sound-backup-goes-for-a-damaged-one.md) | mended |
+| F3154 | [A backup erases the note of damage without mending it](bug-F3154-a-backup-erases-the-note-of-damage.md) | mended |
+| F3155 | [A deletion that lands late in S3 breaks a backup](bug-F3155-a-late-deletion-in-s3-breaks-a-backup.md) | mended |
+| F3156 | [`--exclude` drops small files, and copies removed ones](bug-F3156-exclude-drops-small-files-and-copies-removed-ones.md) | mended |
+| F3158 | [A partly damaged block or pack counts as wholly lost, or wholly sound](bug-F3158-a-partly-damaged-object-counts-as-lost.md) | mended |
+| F3159 | [A restore that does not fit stops all of Ceph](bug-F3159-a-restore-that-does-not-fit-stops-ceph.md) | mended |
+| F3160 | [A restore onto a lost metadata pool finishes an open upgrade](bug-F3160-a-restore-finishes-an-open-upgrade.md) | mended |
+| F3162 | [A bucket at its quota can never be freed](bug-F3162-a-full-bucket-cannot-be-freed.md) | mended |
+| F3163 | [A refused restore leaks what it has put back](bug-F3163-a-refused-restore-leaks-what-it-put-back.md) | mended |
+| F3164 | [A killed backup's snapshot stays unnamed if its folder moves](bug-F3164-a-moved-folder-forgets-its-snapshot.md) | mended |
+| F3165 | [A silent S3 server holds a command for minutes, and a proxy is used unasked](bug-F3165-a-silent-s3-server-and-a-proxy.md) | mended |
+| F3166 | [The guide's `rsync` line keeps old bytes](bug-F3166-the-guides-rsync-line-keeps-old-bytes.md) | mended |
+| F3167 | [A holder that wakes after an undoing stops its rank for good](bug-F3167-a-woken-holder-stops-an-undone-cluster.md) | mended |
+| F3168 | [A repair, a fetch and a check leave something undone or unclear](bug-F3168-what-repair-fetch-and-check-left-undone.md) | mended |
+| F3409 | [Reading a file in each snapshot runs the mount out of memory](bug-F3409-snapshots-run-a-mount-out-of-memory.md) | open |
+| F3434 | [A backup succeeds though files were deleted from its folder while it ran](bug-F3434-a-backup-misses-files-deleted-while-it-runs.md) | open |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -1227,6 +1348,27 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G2740 | [At full size, a holder's link overflows for seconds at a time](bug-G2740-links-overflow-at-full-size.md) | open |
 | G2801 | [`upgrade prepare` waits for the very monitor that is to be restarted](bug-G2801-prepare-waits-for-its-own-monitor.md) | mended |
 | G2803 | [Installing the package restarts the daemons, where `needrestart` is automatic](bug-G2803-needrestart-restarts-the-daemons.md) | mended |
+| G3100 | [A job that maps 5,000 files deadlocks the whole mount](bug-G3100-many-mapped-files-deadlock-the-mount.md) | mended |
+| G3107 | [A mount at the limit on threads waits for itself](bug-G3107-a-mount-at-the-limit-on-threads-waits-for-itself.md) | mended |
+| G3108 | [A replacement near the limit on threads kills the mount](bug-G3108-a-replacement-near-the-limit-on-threads-kills-the-mount.md) | mended |
+| G3316 | [A reload refuses a mount that can never be written](bug-G3316-a-reload-refuses-read-only-mounts.md) | mended |
+| G3317 | [On new kernels, clients pause though no packet is lost](bug-G3317-clients-pause-on-new-kernels.md) | mended |
+| G3318 | [Holders that run out of memory get an innocent job's requests refused](bug-G3318-a-lack-of-memory-accuses-a-request.md) | mended |
+| G3321 | [`nosymfollow` and `--rate 5k` are refused](bug-G3321-two-inputs-are-refused.md) | mended |
+| G3323 | [After a silent store, a takeover can wait a second for caches that have long run out](bug-G3323-a-takeover-waits-for-caches-that-have-run-out.md) | mended |
+| G3400 | [A live node that reads over a slow link is evicted](bug-G3400-a-slow-reader-is-evicted.md) | open |
+| G3402 | [A migration over a slow link never ends, and stops renames between its ranks](bug-G3402-a-migration-over-a-slow-link-never-ends.md) | open |
+| G3403 | [A holder on a slow link to Ceph is deposed again and again](bug-G3403-a-holder-on-a-slow-link-to-ceph-is-deposed.md) | open |
+| G3404 | [A successor that is full of spare connections shuts its own clients out](bug-G3404-a-successor-is-full-of-spares.md) | open |
+| G3405 | [A holder that is out of descriptors is deposed again and again](bug-G3405-a-full-holder-is-deposed.md) | open |
+| G3406 | [A node with a full cache never rejoins over a slow link](bug-G3406-a-full-cache-never-rejoins.md) | open |
+| G3410 | [`status` says healthy while a mapping waits for room in `TMPDIR`](bug-G3410-status-misses-a-wait-for-tmpdir.md) | open |
+| G3411 | [`status` says healthy while jobs wait on their own paused or cut-off node](bug-G3411-status-forgets-an-evicted-nodes-jobs.md) | open |
+| G3413 | [A mount that is replaced after a rotation writes to the old log for good](bug-G3413-a-replaced-mount-logs-to-a-rotated-file.md) | open |
+| G3415 | [Two `rank add` at once add one rank](bug-G3415-two-orders-add-one-rank.md) | open |
+| G3416 | [An upgrade overlooks a paused standby, and `prepare` can let every server go](bug-G3416-an-upgrade-overlooks-daemons.md) | open |
+| G3417 | [`status` names no machine whose clock is far off](bug-G3417-status-names-no-wrong-clock.md) | open |
+| G3438 | [A mount cannot be replaced while it waits](bug-G3438-a-waiting-mount-cannot-be-replaced.md) | open |
 
 ### H. Access
 | | Bug | State |
@@ -1301,6 +1443,28 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H2322 | [A program under `.snap` runs only if its caller may read it](bug-H2322-a-program-under-snap-needs-to-be-readable.md) | mended |
 | H2300 | [A removed list still lets its user in](bug-H2300-a-removed-list-still-lets-its-user-in.md) | mended |
 | H2802 | [`seal` and `fs` fail in the administrator's own folder](bug-H2802-seal-asks-for-a-clients-credential.md) | mended |
+| H3102 | [An old mode decides when the helper cannot run](bug-H3102-an-old-mode-decides-when-the-helper-fails.md) | mended |
+| H3157 | [A fetch leaves private files open to everybody](bug-H3157-a-fetch-opens-private-files.md) | mended |
+| H3201 | [A move on a busy node strips a container's read-only bind](bug-H3201-a-move-on-a-busy-node-strips-a-bind.md) | mended |
+| H3204 | [A refused look-up strips a container's read-only bind, on Linux 6.1 and 6.12](bug-H3204-a-refused-look-up-strips-a-bind.md) | mended |
+| H3205 | [Four other answers detach mounts](bug-H3205-other-answers-detach-mounts.md) | mended |
+| H3206 | [An overlay opens a closed directory on a sealed tree's own mount](bug-H3206-an-overlay-opens-a-closed-directory.md) | mended |
+| H3209 | [`.snap` follows a user's old symbolic link on a mount with `root=`](bug-H3209-snap-follows-an-old-symlink.md) | mended |
+| H3211 | [A directory comes back to an older entry, which lacks its bind](bug-H3211-an-older-entry-lacks-the-bind.md) | mended |
+| H3212 | [The C library links a stranger's private file](bug-H3212-the-library-links-a-strangers-file.md) | mended |
+| H3213 | [Two groups' rights add up to changing a directory](bug-H3213-two-groups-rights-add-up.md) | mended |
+| H3214 | [Taking a lent name back detaches mounts, on an old kernel](bug-H3214-a-recall-by-notice-detaches-mounts.md) | mended by reading |
+| H3215 | [A swap of two directories strips a read-only bind](bug-H3215-a-swap-strips-a-bind.md) | mended |
+| H3307 | [An import gives a file the rights of its former link](bug-H3307-import-gives-a-former-links-rights.md) | mended |
+| H3308 | [An import undoes a `chmod` that is made while it copies](bug-H3308-import-undoes-a-chmod.md) | mended, but for a change in the instant before an update of attributes |
+| H3312 | [`credential revoke` confirms a name that cannot exist](bug-H3312-revoke-confirms-an-impossible-name.md) | mended |
+| H3320 | [An import after a listing undoes users' work](bug-H3320-import-after-a-listing.md) | partly mended |
+| H3427 | [In a rootless container, the C library acts as the cluster's root](bug-H3427-the-library-is-root-in-a-rootless-container.md) | open |
+| H3428 | [A holder whose clock is ahead shuts a node out, and is never replaced](bug-H3428-a-fast-holder-shuts-a-node-out.md) | open |
+| H3429 | [A mount that started with a slow clock hangs at its credential's end](bug-H3429-a-mount-that-started-behind-hangs.md) | open |
+| H3430 | [A mount that has stopped at its credential's end holds others up](bug-H3430-an-ended-mount-holds-others-up.md) | open |
+| H3431 | [The status page has no login, and the authority cannot be rotated](bug-H3431-the-status-page-has-no-login.md) | open |
+| H3432 | [With `-o noacl`, a few answers go by a wider mode than the true one](bug-H3432-noacl-shows-a-wider-mode.md) | open |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

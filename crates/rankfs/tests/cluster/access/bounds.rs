@@ -46,7 +46,8 @@ async fn replays_that_would_not_fit_are_not_kept(cluster: &mut Harness) {
         let (request, outcome) = (raw.request(id, make(Handle::ROOT, "x")), Outcome::Done.into());
         raw.send(ToRank::Replay { request, outcome, receipt: Receipt::default() });
     }
-    assert_eq!(raw.until(Some).await, None);
+    // Any hello is told the time.
+    assert_eq!(raw.until(|it| Some(it).filter(|it| !matches!(it, ToClient::Time(_)))).await, None);
 }
 
 async fn an_enormous_name_goes_no_further_than_the_door(cluster: &mut Harness) {
