@@ -70,7 +70,9 @@ def a_full_local_disk_holds_up_no_other_user(cluster, _, b):
         return sum(os.write(file, b"x" * MIB) for _ in range(200)) // MIB
 
     mapper = start(map_it)
-    assert soon(lambda: place.value > 380 * MIB, 300)
+    # It comes to wait somewhere between 370 and 390 MiB.
+    assert soon(lambda: place.value > SPILLS, 300)
+    time.sleep(1)
     written, waits = within(120, write), mapper.is_alive()
     end(mapper)
     staged(waits, "the mapper found room")

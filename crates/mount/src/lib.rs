@@ -203,7 +203,7 @@ impl Mount {
         });
         let estate =
             Estate { shared, traits, entry, baton, tripwire, sign_of_life: sign_of_life.ok(), listener };
-        let session = estate.connect(session, &keeper)?;
+        let session = estate.connect(session, &keeper, options)?;
         if let Err(error) = estate.entry.set_read_ahead(kernel_cache::READ_AHEAD_BYTES) {
             tracing::debug!("the kernel will read ahead only a little: {error}");
         }
@@ -305,10 +305,10 @@ fn assemble(
 
 impl Estate {
     /// Starts all that serving needs.
-    fn connect(&self, session: Session, keeper: &Keeper) -> Result<ReadySession, Error> {
+    fn connect(&self, session: Session, keeper: &Keeper, options: &Options) -> Result<ReadySession, Error> {
         let Intake { gate, readers } = self.shared.intake.get_or_init(|| Intake::of(&session));
         self.shared.kernel.connect(gate.connection().notifier(), readers.clone());
-        self.shared.kernel.start_helper(&self.entry).map_err(Error::Helper)?;
+        self.shared.kernel.start_helper(&self.entry, &options.keeper).map_err(Error::Helper)?;
         let outlasting = self.tripwire.as_ref().map(Tripwire::files);
         keeper
             .hold(gate.connection().as_fd(), &self.entry, &self.baton, outlasting)

@@ -20,7 +20,7 @@ pub struct Atimes {
 pub struct Options {
     /// What the mount table shows as the device.
     pub source: String,
-    /// The program to run as the mount's keeper, which is this one unless that has no [`KEEPER_COMMAND`](crate::KEEPER_COMMAND).
+    /// The program to run as the mount's keeper and helper, which is this one unless that has no [`KEEPER_COMMAND`](crate::KEEPER_COMMAND).
     pub keeper: std::path::PathBuf,
     /// None if the mount cannot be replaced.
     pub succession: Option<crate::Succession>,

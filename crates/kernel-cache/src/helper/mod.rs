@@ -106,13 +106,17 @@ pub enum HelperLookup {
 
 impl Kernel {
     /// With the threads for notices. It must be called before the first request is served.
-    pub fn start_helper(self: &Arc<Self>, entry: &Mounted) -> io::Result<()> {
+    pub fn start_helper(self: &Arc<Self>, entry: &Mounted, program: &Path) -> io::Result<()> {
         crate::reserve::start()?;
         let (helper, kernel) = (&self.helper, Arc::downgrade(self));
         let device = helper.device.get_or_init(|| entry.device()).clone();
         let rank_of = Box::new(move |id| Some(kernel.upgrade()?.handle(id).ok()?.rank));
-        let inbox =
-            Inbox::start(helper.mount_point.clone(), Briefing { secret: helper.secret, device }, rank_of)?;
+        let inbox = Inbox::start(
+            program.into(),
+            helper.mount_point.clone(),
+            Briefing { secret: helper.secret, device },
+            rank_of,
+        )?;
         helper.inbox.get_or_init(|| inbox);
         Ok(())
     }

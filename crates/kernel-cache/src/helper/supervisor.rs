@@ -59,6 +59,7 @@ pub struct Inbox {
 
 struct Supervisor {
     inbox: Arc<Inbox>,
+    program: PathBuf,
     mount_point: PathBuf,
     briefing: Briefing,
     rank_of: RankOf,
@@ -83,7 +84,12 @@ struct Process {
 
 impl Inbox {
     /// Starts the helper too, while there is room for its threads.
-    pub fn start(mount_point: PathBuf, briefing: Briefing, rank_of: RankOf) -> io::Result<Arc<Inbox>> {
+    pub fn start(
+        program: PathBuf,
+        mount_point: PathBuf,
+        briefing: Briefing,
+        rank_of: RankOf,
+    ) -> io::Result<Arc<Inbox>> {
         let inbox = Arc::new(Inbox {
             errands: Mutex::default(),
             bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
@@ -93,6 +99,7 @@ impl Inbox {
         });
         let mut supervisor = Supervisor {
             inbox: inbox.clone(),
+            program,
             mount_point,
             briefing,
             rank_of,
@@ -253,7 +260,7 @@ impl Supervisor {
     fn start_helper(&mut self) -> io::Result<()> {
         let (socket, helpers) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(&self.program);
         command.arg0("rankfs").arg(HELPER_COMMAND).arg(&self.mount_point);
         let child = command.stdin(OwnedFd::from(helpers)).stdout(std::process::Stdio::null()).spawn()?;
         self.inbox.pid.store(child.id(), Relaxed);

@@ -114,7 +114,7 @@ impl Mount {
             return Err(io::Error::other(format!("it does not know the descriptor {name:?}")).into());
         }
         // From here on nothing may need a new thread.
-        let session = estate.connect(session, &keeper)?;
+        let session = estate.connect(session, &keeper, options)?;
 
         let mut channel = channel()?;
         channel.send(&Report::Ready {
