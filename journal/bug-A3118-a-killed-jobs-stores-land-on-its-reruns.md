@@ -12,4 +12,4 @@ State: open
 Making those write-backs late, as [B1600](bug-B1600-a-killed-jobs-stores-cover-its-rerun.md) does, was rejected on paper. Nothing shows whether a living process still has the mapping, and a late write is hidden by the whole span of another node's dense stores, so living jobs would lose bytes.
 A mend to try: once the opener has gone, search for a living mapper. If there is none, fix the version that was last seen, write the file back beneath that, and then forget it.
 
-**Test.** `a_watched_jobs_stores_go_beneath_its_reruns` and, on an old kernel, `a_killed_workers_stores_go_beneath_its_reruns` are expected to fail.
+**Test.** `a_watched_jobs_stores_go_beneath_its_reruns` and, on an old kernel, `a_killed_workers_stores_go_beneath_its_reruns` are expected to fail. The second has not yet been run on such a kernel.
