@@ -12,4 +12,4 @@ State: mended
 
 **Test.** The case of F3151, which fails on 0.3.0, and `mount::interruptions`.
 
-**Cost.** A `rankfs check` beside a restore now ends that restore.
+At first a mere `rankfs check` ended a restore too, which a tester found. Commands that only read now leave the mark alone. That is `a_check_does_not_end_a_restore`.

@@ -8,6 +8,8 @@ State: mended
 
 **Cause.** It wrote everything with the reserve, which is `FULL_FORCE`, and never asked for the room.
 
-**Mend.** It compares what is missing with the pool's room first. Contents and the copy for an undoing are written without the reserve, and so are a repair's contents. Tables may use a quarter of the reserve, since they come after the erasing.
+**Mend.** It compares what is missing with the pool's room first. The copy for an undoing is written without the reserve. So are contents, a repair's too, until the pool refuses them, and then half the reserve at most. Tables may use a quarter of the reserve, since they come after the erasing.
 
 **Test.** The case of F3159, on the local store, which fails on 0.3.0. The tester's script, on RADOS, passes.
+
+The first mend gave contents none of the reserve. A tester found that a pool which jobs had filled could then not be restored, though nothing could delete there. That is `a_restore_puts_a_few_blocks_back_into_a_full_pool`.

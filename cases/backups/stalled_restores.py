@@ -13,6 +13,7 @@ from library.commands import run
 from library.damage import stored
 from library.releases import ALL_FIXTURES
 from library.rig import MIB, case, on, staged, sync
+from library.space import disk, leave
 
 # It stops the whole process just before its Nth request that deletes an object. Requests that are ready are not sent.
 STOPPER = """#define _GNU_SOURCE
@@ -143,3 +144,25 @@ def a_holder_that_wakes_after_an_undoing_keeps_no_successor_out(cluster, *_):
     os.kill(holder["pid"], signal.SIGCONT), time.sleep(3), os.kill(holder["pid"], signal.SIGKILL)
     up = subprocess.run(["timeout", "60", *cluster.command, "up"], capture_output=True, text=True, check=False)
     return up.returncode == 0 and cluster.run("check").returncode == 0, f"`up` exited with {up.returncode}"
+
+
+@case("F3159")
+@on(disk("64m", "store/data"))
+def a_restore_puts_a_few_blocks_back_into_a_full_pool(cluster, a, _):
+    (a / "file").write_bytes(contents := os.urandom(2 * MIB)), back_up(cluster), stop(cluster)
+    [parts[0].unlink() for parts in stored(cluster, "block.*")]
+    shutil.rmtree(cluster.folder / "cluster/store/metadata"), leave(cluster, 0)
+    done = cluster.run("restore", cluster.folder / "backup")
+    return done.returncode == 0 and (start(cluster) / "file").read_bytes() == contents, done.stderr
+
+
+@case("F3151")
+def a_check_does_not_end_a_restore(cluster, *_):
+    back_up(cluster), stop(cluster)
+    command = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"])
+    while not stored(cluster, "generation.1") and command.poll() is None:
+        pass
+    command.send_signal(signal.SIGSTOP)
+    cluster.run("repair"), subprocess.run(["timeout", "3", *cluster.command, "check"], check=False)
+    command.send_signal(signal.SIGCONT)
+    return command.wait() == 0, f"the restore exited with {command.returncode}"

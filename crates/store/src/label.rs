@@ -11,7 +11,7 @@ pub const LABEL: &str = "cluster-id";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PoolState {
     Open,
-    /// A restore has begun, and has erased nothing. Whoever opens the pool makes it `Open`, which ends that restore.
+    /// A restore has begun, and has erased nothing. Whoever opens the pool to change it makes it `Open`, which ends that restore.
     Preparing,
     /// A restore has found it with no label, or is filling it with another cluster's contents.
     Closed,

@@ -84,6 +84,13 @@ impl Pools {
         Ok(store)
     }
 
+    /// The same for a command that only reads, or that needs a running cluster. It lets a restore go on.
+    pub fn open_metadata_to_read(&self) -> Result<SharedStore, SetupError> {
+        let ([label, _], store) = (self.labels(), self.open(Pool::Metadata)?);
+        block_on(label.check(&store)).map_err(wrong)?;
+        Ok(store)
+    }
+
     /// File contents. The label is checked before the first operation, so that a server can start while this
     /// pool is down. In another cluster's pool, every operation fails with [`StoreError::Foreign`].
     pub fn open_data(&self) -> Result<SharedStore, SetupError> {

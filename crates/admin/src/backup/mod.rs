@@ -68,6 +68,7 @@ pub(crate) use self::{
         needed::by_soundness,
     },
     copies::Copies,
+    room::ContentsWriter,
     stopped::{ensure_stopped, is_listening},
 };
 use crate::{

@@ -33,6 +33,7 @@ use super::{
     named::Named,
     omissions, orphans,
     replaced::{self, Replaced},
+    room::ContentsWriter,
     stopped::Stopped,
 };
 use crate::{
@@ -241,13 +242,13 @@ impl Restore<'_> {
                 noted => orphans::suspect(store).map(|()| *noted = true),
             },
         };
-        let data = &self.cluster.sparing_data;
+        let writer = &ContentsWriter::new(&self.cluster.sparing_data, &self.cluster.data);
         let put_back = PutBack {
             folder,
             ranks: &index.ranks,
             catalog,
             left_out,
-            data,
+            writer,
             before_writing,
             keeps_others: has_a_file_system && self.present == Present::Keep,
         };

@@ -16,7 +16,7 @@ use rankfs_store::{StoreError, remains};
 
 use super::{Damaged, Repair, Report, contents::Scope, past, plan::Plan, unindexed};
 use crate::{
-    backup::{Mend, Mender},
+    backup::{ContentsWriter, Mend, Mender},
     contents::Flaws,
     revocations,
 };
@@ -176,9 +176,9 @@ impl Elsewhere {
                 repair.replace(object, bytes)?;
             }
         }
-        let epoch = repair.first_epoch()?;
+        let (epoch, writer) = (repair.first_epoch()?, ContentsWriter::new(&repair.sparing_data, data));
         for (object, mend) in &self.backed_up {
-            repair.backups.contents.carry_out(&repair.sparing_data, object, mend, epoch)?;
+            repair.backups.contents.carry_out(&writer, object, mend, epoch)?;
         }
         if self.has_bad_map {
             block_on(map::put_back(store, &record))?;

@@ -68,6 +68,7 @@ pub struct Options {
 pub struct Repair {
     /// It fences the stores, which only read until it has been taken.
     turn: Turn,
+    pools: Pools,
     store: SharedStore,
     data: SharedStore,
     /// The data pool without its reserve, which lost contents could use up.
@@ -116,11 +117,25 @@ impl Repair {
         let [store, data, sparing_data] =
             [store, data, sparing_data].map(|it| unopenable.over(turn.over(it)));
         let (aside, unindexed) = (Aside::new(aside, now), Unindexed::default());
-        Ok(Repair { turn, store, data, sparing_data, backups, look, now, aside, unopenable, unindexed })
+        Ok(Repair {
+            turn,
+            pools,
+            store,
+            data,
+            sparing_data,
+            backups,
+            look,
+            now,
+            aside,
+            unopenable,
+            unindexed,
+        })
     }
 
     /// Comes before any change. It completes the step in which an earlier repair was killed.
     pub fn finish_an_earlier_one(&self) -> Result<()> {
+        // That ends a restore which has erased nothing, as one that was killed.
+        self.pools.open_metadata()?;
         block_on(self.turn.take_at_the_first_write())?;
         self.finish_replacements()?;
         let ranks = self.record()?.map.living().collect_vec();

@@ -23,7 +23,7 @@ pub enum Then {
 
 /// The metadata pool and the data pool.
 pub fn open(pools: &Pools, then: Then) -> Result<(SharedStore, SharedStore), SetupError> {
-    Ok(watch_both(pools, (pools.open_metadata()?, pools.open_data()?), then))
+    Ok(watch_both(pools, (pools.open_metadata_to_read()?, pools.open_data()?), then))
 }
 
 pub fn watch_both(
@@ -36,7 +36,7 @@ pub fn watch_both(
 }
 
 pub fn open_metadata(pools: &Pools, then: Then) -> Result<SharedStore, SetupError> {
-    Ok(watch(pools.open_metadata()?, pools.places().metadata, then))
+    Ok(watch(pools.open_metadata_to_read()?, pools.places().metadata, then))
 }
 
 fn watch(store: SharedStore, pool: String, then: Then) -> SharedStore {

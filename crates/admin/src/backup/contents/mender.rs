@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rankfs_blocks::{bad_segments, merge, stored_bytes};
 use rankfs_database::salvage::Packs;
 use rankfs_proto::block::Block;
-use rankfs_store::{SharedStore, StoreError, overwrite, remains, version_if_any};
+use rankfs_store::{SharedStore, StoreError, remains, version_if_any};
 
 use super::{
     Catalog, block_file, load,
@@ -25,7 +25,7 @@ use super::{
     pack_file,
 };
 use crate::{
-    backup::folder::Folder,
+    backup::{folder::Folder, room::ContentsWriter},
     contents::{ALL, Lost},
 };
 
@@ -102,7 +102,8 @@ impl Mender {
         self.found.lock().clone()
     }
 
-    pub fn carry_out(&self, data: &SharedStore, object: &str, mend: &Mend, epoch: u64) -> Result<()> {
+    pub fn carry_out(&self, writer: &ContentsWriter, object: &str, mend: &Mend, epoch: u64) -> Result<()> {
+        let data = writer.pool();
         let seen = block_on(version_if_any(data, object))?;
         let present = match block_on(remains(&**data, object)) {
             Err(StoreError::Missing | StoreError::Damaged(_)) => Bytes::new(),
@@ -119,8 +120,7 @@ impl Mender {
             }
             Mend::Pack(ranges) => self.patched(object, present.into(), ranges)?,
         };
-        block_on(overwrite(data, object, seen, epoch, better))
-            .with_context(|| format!("cannot write {object} to the data pool"))
+        writer.write(object, seen, epoch, better)
     }
 
     fn patched(

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_blocks::{is_another, is_sound, owner, stored_bytes};
 use rankfs_database::inspect::RankImage;
 use rankfs_namespace::rows::Table;
-use rankfs_store::{SharedStore, StoreError, overwrite, version_if_any};
+use rankfs_store::{StoreError, version_if_any};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,7 +23,7 @@ use super::{
     pack_file,
 };
 use crate::{
-    backup::{folder::Folder, meter::Meter, room},
+    backup::{folder::Folder, meter::Meter, room::ContentsWriter},
     frozen::{Frozen, everything, whole},
 };
 
@@ -32,8 +32,7 @@ pub struct PutBack<'a> {
     pub ranks: &'a [RankImage],
     pub catalog: &'a Catalog,
     pub left_out: &'a LeftOut,
-    /// It must spare the reserve.
-    pub data: &'a SharedStore,
+    pub writer: &'a ContentsWriter<'a>,
     /// The pool's present file system is to be kept, so none of its blocks may be overwritten.
     pub keeps_others: bool,
     pub before_writing: &'a (dyn Fn(Written) -> Result<()> + Sync),
@@ -52,7 +51,7 @@ impl PutBack<'_> {
             (Frozen::open(self.ranks, &self.folder.as_store())?, Meter::new("contents", None));
         let pack_bytes: u64 = self.packs().iter().map(|(_, _, length)| length).sum();
         let bytes = pack_bytes + bytes_needed(&rows, self.left_out)?;
-        room::ensure(self.data, "the data pool", bytes, || self.missing_bytes(&rows))?;
+        self.writer.ensure_room(bytes, || self.missing_bytes(&rows))?;
         meter.expect(bytes);
         let mut mender = Mender::default();
         mender.add(self.folder.clone(), [self.catalog].into_iter());
@@ -61,13 +60,13 @@ impl PutBack<'_> {
         lost.extend(each_needed(&rows, [whole(Table::Inodes)], self.left_out, |block, used| {
             let (object, length) = (block.name.object(), stored_bytes(block.size));
             meter.advance(length, true);
-            let present = load(self.data, &object, length)?;
+            let present = load(self.writer.pool(), &object, length)?;
             if is_sound(block, used, &present) {
                 return Ok(None);
             }
             let Some(better) = mender.better_block(block, &present)? else { return Ok(Some(object)) };
             if self.keeps_others && !present.is_empty() {
-                let whole = load(self.data, &object, u32::MAX.into())?;
+                let whole = load(self.writer.pool(), &object, u32::MAX.into())?;
                 ensure!(
                     !owner(&better).is_some_and(|file| is_another(block, file, &whole)),
                     "the backup and the present file system come from two restores that did not know of each other, and each \
@@ -91,7 +90,7 @@ impl PutBack<'_> {
         let doubtful = self.packs().into_par_iter().with_max_len(1).map(|(image, pack, length)| {
             meter.advance(length, true);
             let (mut present, hash) =
-                (load(self.data, &pack, length)?, self.catalog.packs.get(&pack).copied());
+                (load(self.writer.pool(), &pack, length)?, self.catalog.packs.get(&pack).copied());
             if let Some(hash) = hash.filter(|_| present.is_empty())
                 && let Ok(copy) = self.folder.read(&pack_file(&pack, hash))?
             {
@@ -106,17 +105,17 @@ impl PutBack<'_> {
         let lost = damaged_packs(
             rows,
             &pieces,
-            (self.ranks, self.data),
+            (self.ranks, self.writer.pool()),
             |it| doubtful.contains(it),
             |packs, damaged| Ok(!mender.plan_entries(packs, damaged)?.is_empty()),
         )?;
         let mends = mender.planned().into_iter().collect_vec();
-        mends.par_iter().try_for_each(|(pack, mend)| mender.carry_out(self.data, pack, mend, 0))?;
+        mends.par_iter().try_for_each(|(pack, mend)| mender.carry_out(self.writer, pack, mend, 0))?;
         Ok(lost.into_iter().collect())
     }
 
     fn missing_bytes(&self, rows: &Frozen) -> Result<u64> {
-        let if_missing = |object: &str, length: u64| match block_on(self.data.guard(object)) {
+        let if_missing = |object: &str, length: u64| match block_on(self.writer.pool().guard(object)) {
             Err(StoreError::Missing) => Ok(Some(length)),
             Ok(_) | Err(StoreError::Damaged(_)) => Ok(None),
             Err(error) => Err(anyhow::Error::new(error)),
@@ -132,9 +131,6 @@ impl PutBack<'_> {
     }
 
     fn write(&self, object: &str, bytes: Bytes) -> Result<()> {
-        block_on(async {
-            overwrite(self.data, object, version_if_any(self.data, object).await?, 0, bytes).await
-        })
-        .with_context(|| format!("cannot write {object} to the data pool"))
+        self.writer.write(object, block_on(version_if_any(self.writer.pool(), object))?, 0, bytes)
     }
 }
