@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** The helper's own look-ups follow nothing. They park the directory that is in the way, with all that is inside.
 
-**Test.** `a_directory_with_a_bind_can_take_its_parents_name` counts the trips. The tester's script now takes 0.4 s.
+**Test.** `a_directory_with_a_bind_can_take_its_parents_name` counts the trips: about 70, against 340 in one run without the mend, and a limit of 300. The tester's script now takes 0.4 s.
 
 **Cost.** None.

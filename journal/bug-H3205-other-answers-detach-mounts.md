@@ -12,4 +12,4 @@ State: mended
 
 **Test.** The two cases of H3205 fail on `425f5d2b`. The 30 s and the lost race have no case.
 
-**Cost.** A removal or a rename that loses a race searches `/proc`, under the kernel's lock.
+**Cost.** No table has the paths under `.snap`, so a stranger's look at any `.snap` that the kernel has gives ENOMEM while something is mounted under one. A removal or a rename that loses a race searches `/proc`, under the kernel's lock.

@@ -64,7 +64,7 @@ def refuses_to_climb(here, there, move):
 
     def work():
         os.chdir(here / "project/job"), move()
-        return climbs(), outcome(os.chmod, "up", 0), write_by("own")
+        return climbs(), outcome(os.chmod, "up", 0), outcome(os.symlink, "..", "new") or write_by("own")
 
     (refusals, chmod, own), old = apart(work), (there / "project/summary").read_text()
     return {*refusals, chmod} <= {"ESTALE", "ENOENT"} and old == "kept", (refusals, chmod, own, old)

@@ -82,6 +82,10 @@ pub enum Climb {
 /// By any argument that may be a path. All is possible if the mount is too short of descriptors to look.
 pub async fn climb_of(pid: u32) -> Climb {
     let arguments = match SystemCall::of(pid).await {
+        // The text of a new link is not walked.
+        Ok(SystemCall { number: libc::SYS_symlinkat, arguments: [_, _, path, ..] }) => [path, 0, 0, 0, 0, 0],
+        #[cfg(target_arch = "x86_64")]
+        Ok(SystemCall { number: libc::SYS_symlink, arguments: [_, path, ..] }) => [path, 0, 0, 0, 0, 0],
         Ok(call) => call.arguments,
         Err(super::Unknown::Failed) => return Climb::AtTheEnd,
         Err(super::Unknown::Hidden) => return Climb::None,
