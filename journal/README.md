@@ -167,8 +167,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 517 [Locks are taken ahead of an owner that strides](517-locks-ahead-of-a-stride.md)
 - 518 [The helper reads ahead of a stream](518-reading-ahead-of-a-stream.md)
 - 650 [No log is buffered](650-no-log-is-buffered.md)
-- 660 [# Who waits for a killed step's output](660-who-waits-for-a-killed-step.md)
-- 661 [# Every buffered byte has its own writer](661-every-byte-has-its-own-writer.md)
+- 660 [Who waits for a killed step's output](660-who-waits-for-a-killed-step.md)
+- 661 [Every buffered byte has its own writer](661-every-byte-has-its-own-writer.md)
 - 670 [The helper's errands: one enum, one queue, and no failure as an answer](670-the-helpers-errands.md)
 - 671 [How far the spill's disk is trusted](671-trusting-the-local-disk.md)
 - 672 [io_uring's position on older kernels](672-a-rings-position.md)
@@ -225,8 +225,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 624 [Tuning a trip, and what no tuning reaches](624-tuning-a-trip.md)
 - 633 [What is left of a call's time](633-what-is-left-of-a-calls-time.md)
 - 641 [A crate for the kernel's cache](641-a-crate-for-the-kernels-cache.md)
-- 690 [# Following a move on a busy node](690-following-a-move-on-a-busy-node.md)
-- 691 [# No answer detaches a mount](691-no-answer-detaches-a-mount.md)
+- 690 [Following a move on a busy node](690-following-a-move-on-a-busy-node.md)
+- 691 [No answer detaches a mount](691-no-answer-detaches-a-mount.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
