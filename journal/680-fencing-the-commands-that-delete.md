@@ -32,3 +32,4 @@ the pool has been opened as a daemon opens it. A dry repair and a comparison of 
 | A restore onto empty pools, an undoing, a repair with four kinds of damage | over 100 each | 4, 5 and 4 |
 
 The seven tests took 105 s side by side on four cores of a busy machine. A restore on real processes outwaits a lease three times, so the same there would take hours. The tests need a seam that 0.3.0 lacks, and so cannot run on it.
+With the fencing layer taken out, all four that hold an operation failed, at operations 53 to 106. What the layer costs in time was not measured.
