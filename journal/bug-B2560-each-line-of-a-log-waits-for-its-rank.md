@@ -12,4 +12,4 @@ State: open
 
 **Cost.** 516 lists what changes for users.
 
-**The mend was withdrawn.** It lost confirmed lines ([650](650-no-log-is-buffered.md)), so each line waits for its rank again. That costs time, and breaks no promise.
+**The mend was withdrawn.** It lost confirmed lines ([650](650-no-log-is-buffered.md)), so each line waits for its rank again. That costs time, and breaks no promise. `a_jobs_own_log_takes_no_request_for_each_line` is expected to fail.

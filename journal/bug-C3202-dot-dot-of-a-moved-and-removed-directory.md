@@ -1,6 +1,6 @@
 # C3202. `..` of a directory that was moved and then removed is its old parent
 
-State: mended
+State: mended, but `..` gives ESTALE after a move and a removal
 
 **Found by.** A tester, which is a model, on real processes.
 

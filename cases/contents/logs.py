@@ -15,7 +15,8 @@ from pathlib import Path
 
 from library.c_library import connect
 from library.commands import prepared
-from library.rig import Cluster, case, on, sync
+from library.mounts import requests
+from library.rig import Cluster, case, expected_to_fail, on, sync
 from library.space import OUTPUT, leave_room, make_room, small_pool
 from library.syscalls import errno_of
 from library.waiting import soon
@@ -158,6 +159,19 @@ def a_full_store_refuses_a_logs_line_or_keeps_it(cluster: Cluster, a: Path, b: P
     return is_kept and written in (None, errno.ENOSPC), (
         f"the write gave {written} and the close {closed}; {text.count(b'l')} bytes of {sum(accepted)} accepted are there"
     )
+
+
+@case("B2560")
+@expected_to_fail
+def a_jobs_own_log_takes_no_request_for_each_line(cluster: Cluster, a: Path, b: Path) -> Verdict:
+    lines, before = numbered("job", 500), requests(a)
+    log = os.open(a / "log", AS_SLURM_DOES)
+    for line in lines:
+        os.write(log, line)
+    os.close(log)
+    sent = requests(a) - before
+    assert lines_of(b / "log") == lines, "the log is not whole"
+    return sent < len(lines) // 3, f"{sent} requests for {len(lines)} lines"
 
 
 @case("B2560")

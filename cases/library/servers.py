@@ -38,10 +38,11 @@ def start_again(cluster, *words):
 
 
 def evict(cluster, pid):
-    for client in {
-        line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {pid} " in line
-    }:
+    """Returns whether the process was listed as a client."""
+    clients = {line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {pid} " in line}
+    for client in clients:
         cluster.run("client", "evict", client).check_returncode()
+    return bool(clients)
 
 
 def earn_early_replies(*directories):

@@ -9,7 +9,7 @@ import time
 from library.processes import start
 from library.rig import await_inodes, case
 from library.servers import STOPPED, evict, state
-from library.waiting import eventually
+from library.waiting import eventually, soon
 
 
 def evict_with_a_file(cluster, a, hold):
@@ -29,7 +29,7 @@ def evict_with_a_file(cluster, a, hold):
     await_inodes(cluster, 2)
     node = cluster.mounts[a]
     node.send_signal(signal.SIGSTOP)
-    evict(cluster, node.pid)
+    assert soon(lambda: evict(cluster, node.pid)), cluster.run("client", "list")
     await_inodes(cluster, 1)
     node.send_signal(signal.SIGCONT)
 

@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from library.rig import MIB, case, fails, on, sync
+from library.rig import MIB, case, fails, on, staged, sync
 from library.space import disk, free, leave, start
 from library.waiting import soon
 
@@ -49,7 +49,7 @@ def a_large_file_that_is_half_moved_is_freed_on_a_full_store(cluster, a, b):
     leave(cluster, -2 * MIB)
     os.kill(holder, signal.SIGKILL)
     assert soon(lambda: "more room in the store" in str(cluster.status()["ranks"][1]["status"]), 120)
-    assert cluster.status()["ranks"][1]["status"]["counters"]["inodes"] > 0, "the file has moved already"
+    staged(cluster.status()["ranks"][1]["status"]["counters"]["inodes"] > 0, "the file has moved already")
     before = free(cluster)
     (b / "d/large").unlink()
     return soon(lambda: free(cluster) > before + 60, 90), f"{before} MiB were free, and then {free(cluster)}"
