@@ -27,3 +27,9 @@ The second only takes an excuse away. A follower is not judged while its client 
 
 **Review.** Of the reopening that draws another path, by reading: it is as strict about all that the test meant to compare. No comparison or excuse changed. No name has a dot, so it only passes over paths with `.` or `..` on the mount without `default_permissions`, to which no other step sends them.
 It does give up that accidental coverage, and changes what a seed draws from such a step on. So seed 23's passing shows nothing about the difference that it met, which stays documented.
+
+**Review.** Another model read the tests that changed with level 3, and found two judges weaker. Both still are.
+- **The differential test** excuses ESTALE for `..` in a directory that was moved and removed ([C3202](bug-C3202-dot-dot-of-a-moved-and-removed-directory.md)), whichever mount removed it. It should ask that another did.
+- **The simulator's reference** accepts the mark that a file may be running on any file that is not executable ([C3023](bug-C3023-a-chmod-hides-a-programs-use.md)), since it does not know who runs a program. It should accept that only on a file that has been executable.
+
+It also found that no test shows that a panic ends a mount, and that the simulator's `newest_too_soon` uses a stand-in value.
