@@ -637,6 +637,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A3439 | [A removal passes a killed step, so its input and its output can both be lost](bug-A3439-a-removal-passes-a-killed-step.md) | open |
 | A3440 | [A killed task holds up the tasks that run beside it](bug-A3440-a-killed-task-holds-up-its-siblings.md) | open |
 | A3441 | [A scheduler's unlock waits for the ranks at which its tasks have written](bug-A3441-a-schedulers-unlock-waits-for-its-tasks.md) | open |
+| A3444 | [A long append that a full store holds can land after a rerun's](bug-A3444-a-cut-append-is-held-past-a-rerun.md) | open |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -979,8 +980,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C3022 | [A process that holds no lock gets EDEADLK in a takeover](bug-C3022-a-kept-lock-makes-a-false-deadlock.md) | mended |
 | C3023 | [A `chmod` hides a program's use from other nodes](bug-C3023-a-chmod-hides-a-programs-use.md) | partly mended |
 | C3200 | [`..` leads to the old parent on a busy node](bug-C3200-dot-dot-leads-to-the-old-parent-on-a-busy-node.md) | mended |
-| C3202 | [`..` of a directory that was moved and then removed is its old parent](bug-C3202-dot-dot-of-a-moved-and-removed-directory.md) | mended |
-| C3203 | [A moved directory with a bind or a lock gives ESTALE on a busy node](bug-C3203-a-moved-directory-with-a-bind-gives-estale.md) | mended |
+| C3202 | [`..` of a directory that was moved and then removed is its old parent](bug-C3202-dot-dot-of-a-moved-and-removed-directory.md) | mended, but `..` gives ESTALE after a move and a removal |
+| C3203 | [A moved directory with a bind or a lock gives ESTALE on a busy node](bug-C3203-a-moved-directory-with-a-bind-gives-estale.md) | mended, but for a rare ESTALE after a swap |
 | C3208 | [One user's deep `chroot` blocks renamed files on its node](bug-C3208-a-deep-root-blocks-renamed-files.md) | mended |
 | C3210 | [A `statx` from the kernel's memory shows old times, 1970 and two links](bug-C3210-statx-from-memory-shows-made-up-counts.md) | mended for a path, and open for a descriptor with `O_PATH` |
 | C3216 | [A directory with a bind that takes its parent's name hangs its jobs](bug-C3216-a-directory-that-takes-its-parents-name-hangs.md) | mended |
@@ -1243,6 +1244,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F3168 | [A repair, a fetch and a check leave something undone or unclear](bug-F3168-what-repair-fetch-and-check-left-undone.md) | mended |
 | F3409 | [Reading a file in each snapshot runs the mount out of memory](bug-F3409-snapshots-run-a-mount-out-of-memory.md) | open |
 | F3434 | [A backup succeeds though files were deleted from its folder while it ran](bug-F3434-a-backup-misses-files-deleted-while-it-runs.md) | open |
+| F3442 | [A killed restore keeps the previous release's daemons out](bug-F3442-a-killed-restore-keeps-the-previous-release-out.md) | open |
+| F3443 | [Each deletion that S3 throttles costs a backup 24 s](bug-F3443-a-throttled-deletion-costs-24-seconds.md) | open |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -1476,7 +1479,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I6 | [The simulator's faults step round an unreachable holder](bug-I6-faults-that-stepped-round-g1.md) | mended |
 | I7 | [Chaos excuses any error near a full store](bug-I7-chaos-excuses-a-full-store.md) | mended |
 | I8 | [Three tests of faults prove little, or depend on luck](bug-I8-planted-breaches-that-prove-little.md) | mended |
-| I9 | [Some tests had become weaker](bug-I9-tests-that-had-become-weaker.md) | **partly mended** |
+| I9 | [Some tests had become weaker](bug-I9-tests-that-had-become-weaker.md) | partly mended |
 | I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
 | I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **partly mended** |
 | I12 | [One test stalls the others for 45 s](bug-I12-one-test-stalls-the-others.md) | mended |
