@@ -1372,6 +1372,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G3416 | [An upgrade overlooks a paused standby, and `prepare` can let every server go](bug-G3416-an-upgrade-overlooks-daemons.md) | open |
 | G3417 | [`status` names no machine whose clock is far off](bug-G3417-status-names-no-wrong-clock.md) | open |
 | G3438 | [A mount cannot be replaced while it waits](bug-G3438-a-waiting-mount-cannot-be-replaced.md) | open |
+| G3445 | [A mount's helper stays in its caller's process group](bug-G3445-the-helper-stays-in-its-callers-group.md) | mended |
 
 ### H. Access
 | | Bug | State |

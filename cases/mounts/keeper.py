@@ -175,6 +175,17 @@ def a_hang_up_spares_a_mount_and_its_log_can_be_rotated(cluster, _, b):
     return is_followed, f"the next line went to a new log: {is_followed}"
 
 
+@case("G3445")
+def a_mount_leaves_no_process_in_its_callers_group(cluster, *_):
+    (path := cluster.folder / "c").mkdir(), cluster.undo.append(["umount", "-l", path])
+    cluster.run("mount", path).check_returncode()
+    [mount] = processes("mount", lambda pid: bytes(path) + b"\0" in Path(f"/proc/{pid}/cmdline").read_bytes())
+    [helper] = children(mount, "helper")
+    pids = {"mount": mount, "keeper": keeper_of(mount), "helper": helper}
+    left = [role for role, pid in pids.items() if os.getpgid(pid) == os.getpgrp()]
+    return not left, f"in its caller's group: {left}"
+
+
 @case("G2461")
 def the_oom_killer_takes_a_mount_last_and_its_keeper_never(cluster, a, _):
     mount = cluster.mounts[a].pid

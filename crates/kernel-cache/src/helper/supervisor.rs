@@ -262,6 +262,9 @@ impl Supervisor {
         socket.set_nonblocking(true)?;
         let mut command = Command::new(&self.program);
         command.arg0("rankfs").arg(HELPER_COMMAND).arg(&self.mount_point);
+        // It starts while the mount is still in its caller's group. Left there, it would get that group's signals, and its
+        // end could have the kernel hang that group up.
+        command.process_group(0);
         let child = command.stdin(OwnedFd::from(helpers)).stdout(std::process::Stdio::null()).spawn()?;
         self.inbox.pid.store(child.id(), Relaxed);
         let unsent = frame(&self.briefing)[..].into();
