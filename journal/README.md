@@ -789,7 +789,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B3012 | [A recall lapses before it has left its rank](bug-B3012-a-recall-lapses-before-it-has-left.md) | mended |
 | B3013 | [A node that has missed one recall is passed at once ever after](bug-B3013-a-node-stays-deaf-after-it-is-back.md) | mended |
 | B3058 | [A synchronous write that was refused lands all the same, and so twice](bug-B3058-a-refused-synchronous-write-lands-twice.md) | mended |
-| B3101 | [A read shows zeros when the helper cannot run](bug-B3101-a-read-shows-zeros-when-the-helper-fails.md) | mended |
+| B3101 | [A read shows zeros when the helper cannot run](bug-B3101-a-read-shows-zeros-when-the-helper-fails.md) | partly mended |
 | B3105 | [A stalled local disk stops the whole mount](bug-B3105-a-stalled-local-disk-stops-the-mount.md) | mended |
 | B3106 | [A full local disk stops jobs that map nothing](bug-B3106-a-full-local-disk-stops-every-user.md) | mended |
 | B3110 | [An append is torn when the mount lacks descriptors](bug-B3110-an-append-is-torn-when-the-mount-lacks-descriptors.md) | mended |
@@ -1241,7 +1241,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F3165 | [A silent S3 server holds a command for minutes, and a proxy is used unasked](bug-F3165-a-silent-s3-server-and-a-proxy.md) | mended |
 | F3166 | [The guide's `rsync` line keeps old bytes](bug-F3166-the-guides-rsync-line-keeps-old-bytes.md) | mended |
 | F3167 | [A holder that wakes after an undoing stops its rank for good](bug-F3167-a-woken-holder-stops-an-undone-cluster.md) | mended |
-| F3168 | [A repair, a fetch and a check leave something undone or unclear](bug-F3168-what-repair-fetch-and-check-left-undone.md) | mended |
+| F3168 | [A repair, a fetch and a check leave something undone or unclear](bug-F3168-what-repair-fetch-and-check-left-undone.md) | partly mended |
 | F3409 | [Reading a file in each snapshot runs the mount out of memory](bug-F3409-snapshots-run-a-mount-out-of-memory.md) | open |
 | F3434 | [A backup succeeds though files were deleted from its folder while it ran](bug-F3434-a-backup-misses-files-deleted-while-it-runs.md) | open |
 | F3442 | [A killed restore keeps the previous release's daemons out](bug-F3442-a-killed-restore-keeps-the-previous-release-out.md) | open |

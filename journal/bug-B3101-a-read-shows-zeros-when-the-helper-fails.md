@@ -1,6 +1,6 @@
 # B3101. A read shows zeros when the helper cannot run
 
-State: mended
+State: partly mended
 
 **Found by.** A tester (a model), on one node at its limits.
 
@@ -13,3 +13,5 @@ State: mended
 **Test.** `no_read_shows_zeros_while_no_thread_can_start` and `no_read_shows_zeros_while_the_helper_is_dead_and_cannot_start`. On 0.3.0, 30 reads of 30 and 4 of 4 were wrong.
 
 **Cost.** If the helper is dead and no other can start, calls that need it wait.
+
+**Still open.** `no_read_shows_zeros_while_the_helper_is_dead_and_cannot_start` had a wrong read in 1 of 9 runs. That was after the mend of G3445, which may or may not bear on it. The cause is unknown, and no mend has been tried. The case is expected to fail.

@@ -1,6 +1,6 @@
 # F3168. A repair, a fetch and a check leave something undone or unclear
 
-State: mended
+State: partly mended
 
 **Found by.** Testers, which were models, before 0.3.0.
 
@@ -19,3 +19,5 @@ A file that is deleted from the folder while a backup runs is still noticed only
 
 **Not shown again.** [576](576-a-record-of-the-last-code.md) found `status` silent about a lost older segment of a journal. That was staged after a takeover, and after the journal had rolled over. `check` named the segment,
 and within seconds the holder's next checkpoint had done away with it. So there is no case of it, and nothing was changed. It can last only while a rank writes no checkpoint.
+
+**Still open.** `one_repair_finds_the_lost_pack_that_a_snapshots_damaged_table_hides` gave EIO in 4 of 9 runs, though `check` had passed. The cause is unknown, and no mend has been tried. The case is expected to fail.

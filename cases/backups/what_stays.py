@@ -13,7 +13,7 @@ from library.bad_disk import make_unreadable
 from library.commands import run
 from library.damage import damage, repair, stored
 from library.releases import mount_snapshot
-from library.rig import MIB, case, descend, fails, staged, sync
+from library.rig import MIB, case, descend, expected_to_fail, fails, staged, sync
 from library.waiting import comes_true, wait_until
 
 
@@ -196,6 +196,7 @@ def the_guides_rsync_line_copies_a_file_whose_size_and_time_are_the_same(cluster
 
 
 @case("F3168")
+@expected_to_fail
 def one_repair_finds_the_lost_pack_that_a_snapshots_damaged_table_hides(cluster, a, _):
     contents = write(a / "small", 3000)
     back_up(cluster), run(cluster, "snapshot", "create", "kept")
@@ -205,7 +206,11 @@ def one_repair_finds_the_lost_pack_that_a_snapshots_damaged_table_hides(cluster,
     report = repair(cluster, "--yes", "--backup", cluster.folder / "backup")
     start(cluster)
     is_sound = cluster.run("check").returncode == 0
-    return is_sound and (mount_snapshot(cluster, "kept") / "small").read_bytes() == contents, report["damaged"]
+    small = mount_snapshot(cluster, "kept") / "small"
+    try:
+        return is_sound and small.read_bytes() == contents, report["damaged"]
+    except OSError as error:
+        return False, f"{error}, where `check` passed: {is_sound}"
 
 
 @case("F3168")

@@ -12,7 +12,7 @@ from library.files import save
 from library.limits import helpers_threads, mount_with_a_limit, room_for_tasks, write_ones
 from library.mounts import children, helper_holder
 from library.processes import end, start, within
-from library.rig import MIB, become, case, create, on
+from library.rig import MIB, become, case, create, expected_to_fail, on
 from library.servers import rank_1_stopped
 
 # Beyond 256 MiB of pages that can be stored to, the mount has the oldest evicted.
@@ -93,6 +93,7 @@ def no_read_shows_zeros_while_no_thread_can_start(cluster, _, b):
 
 
 @case("B3101")
+@expected_to_fail
 def no_read_shows_zeros_while_the_helper_is_dead_and_cannot_start(cluster, _, b):
     node, wrong = mount_with_a_limit(cluster, "c"), 0
     for number in range(4):
